@@ -18,7 +18,7 @@ var outageMutants = []mutant{
 		{"protocol/voter/contest.go", "l.waits.NamedIsAsking(c.claimant.Slot)", "false"},
 	}},
 	{"a log is reclaimed for a fenced one", "store/storage.TestTwoProcessesThatPreferDifferentLogsDoNotReclaimBoth", []edit{
-		{"store/storage/reclaim.go", "o.syncSubdir(kept.name)", "error(nil)"},
+		{"store/storage/reclaim.go", "o.syncSubdir(kept)", "error(nil)"},
 	}},
 	{"a log is not judged again once it is fenced", "store/storage.TestProcessesThatReclaimAtOnceLoseNothingThatALiveOwnerConfirms", []edit{
 		{"store/storage/reclaim.go", "kept == nil || !kept.covers(a, covers)", "kept == nil"},

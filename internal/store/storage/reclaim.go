@@ -244,7 +244,7 @@ func (o *Writer) replaceWithStub(name string, kept *attempt, covers Covers, cach
 		return err
 	}
 	if a.log != nil {
-		if err := o.syncSubdir(kept.name); err != nil {
+		if err := o.syncSubdir(kept); err != nil {
 			return err
 		}
 	}
@@ -258,13 +258,32 @@ func (o *Writer) replaceWithStub(name string, kept *attempt, covers Covers, cach
 	return o.removeFolder(gone)
 }
 
-// syncSubdir fails if the subdirectory has lost its name. Its owner may have died before it synced its files' names.
-func (o *Writer) syncSubdir(name string) error {
-	folder, err := o.root.Folder(name)
+// syncSubdir fails if the subdirectory has lost its name. Its owner may have died before it synced its files' names,
+// and nothing may have synced the files themselves if they are an operator's fresh copy.
+func (o *Writer) syncSubdir(a *attempt) error {
+	folder, err := o.root.Folder(a.name)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
+	names, err := folder.List()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if _, ofLog := parseFileName(name); !ofLog && name != manifestName {
+			continue
+		}
+		file, err := folder.Open(name)
+		if err != nil {
+			return err
+		}
+		err = file.Sync()
+		file.Close()
+		if err != nil {
+			return err
+		}
+	}
 	return folder.Sync()
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -466,5 +467,28 @@ func TestRoomIsKeptForARestartOnAFullDisk(t *testing.T) {
 		check(t, own.Prune(false))
 		own.Close()
 		disk.Limit("data", disk.Usage("data"))
+	}
+}
+
+func TestNoLogIsGivenUpForACopyThatHasYetToReachTheDevice(t *testing.T) {
+	for seed := range uint64(20) {
+		disk, at := memfs.New(), storage.EntryID{Term: 1, Index: 3}
+		for i, dir := range []string{"data", "backup"} {
+			own := must(open(disk, dir, uint64(i)).Begin(nil))
+			check(t, own.Reset(snapshot(at), storage.Record{Term: 1, Entries: entries(1, 4, 4+uint64(i))}))
+			own.Close()
+		}
+		root := must(disk.Open("data"))
+		for _, file := range disk.Files("backup") { // as cp does it, with no sync
+			subdir := path.Base(path.Dir(file))
+			_ = root.Mkdir(subdir)
+			must(must(must(root.Folder(subdir)).Create(path.Base(file))).Write(must(disk.ReadFile(file))))
+		}
+		check(t, open(disk, "data", 2).Reclaim(anyLogCovers))
+		left := filesEndingIn(disk, ".snapshot")
+		disk.PowerCut("data", rand.New(rand.NewPCG(seed, 0)))
+		if c := must(open(disk, "data", 3).ScanLogs()); len(left) != 1 || c.Log == nil || c.Log.Last.Index < 4 {
+			t.Fatalf("[lost-write] seed %d: %q were left, and the damage is %v", seed, left, c.Damage)
+		}
 	}
 }
