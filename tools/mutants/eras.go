@@ -74,6 +74,9 @@ var eraMutants = []mutant{
 	{"eras: stale records choose a laggard", "TestStaleRecordsDoNotLetALaggardWinARecover", []edit{
 		{"protocol/evidence/witnessed.go", "return !held || ", "return true || !held || "},
 	}},
+	{"eras: a copy's clock counts", "TestTheClocksOfRefusedCopiesDecideNoDate", []edit{
+		{"protocol/voter/clocks.go", " && from.Boot == e.clocks.holders[from.Slot]", ""},
+	}},
 	{"eras: stale clocks count for no expiry", "TestTwoFastClocksEndNoSessionEarlyWhoeverIsSilent", []edit{
 		{"protocol/voter/clocks.go", "date, _, _ := e.dates(true)", "date, _, _ := e.dates(false)"},
 	}},

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/writeid"
 )
@@ -195,5 +197,23 @@ func TestOneSlowClockAmongThreePutsTheDateInDoubtUntilTheOthersStart(t *testing.
 		restartAll(five[3:])
 		w.Await("the others outvote it", func() bool { return isRight() && !doubts() })
 		five[1].clock.wall = 0
+	})
+}
+
+func TestTheClocksOfRefusedCopiesDecideNoDate(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		var copies []*Process
+		for _, p := range five[2:] {
+			twin := p.Twin(p.Dir.Copy())
+			w.Await("the copy is refused", twin.Is(voter.Refused))
+			twin.clock.wall, copies = 2*time.Hour, append(copies, twin)
+		}
+		pause(copies...) // so that they answer last
+		w.Run(11 * second)
+		resume(copies...)
+		isWrong := func(p *Process) bool { return p.voter.ExpiryDate().Sub(epoch.Add(w.now)).Abs() > second }
+		w.Throughout(25*second, "every voter has the right date", func() bool { return !slices.ContainsFunc(five, isWrong) })
+		kill(copies...)
 	})
 }

@@ -32,9 +32,10 @@ type reading struct {
 
 type clocks struct {
 	readings [roster.Slots]reading // zero for a slot that has never answered
-	asked    bool
-	askedAt  time.Duration
-	ownThen  time.Duration // the reading of this machine's clock at askedAt
+	// holders are the processes whose clocks count, as of the last question.
+	holders [roster.Slots]roster.BootKey
+	askedAt time.Duration
+	ownThen time.Duration // the reading of this machine's clock at askedAt
 	// overruled means that the readings decide the date. They must then be fresh, since those clocks may be set too.
 	overruled bool
 }
@@ -103,21 +104,35 @@ func (n *node) knowsDate() bool {
 	return heard > roster.Slots/2
 }
 
+// slotHolders returns a member's voters, or a promiser's ballot. Any other process may be a copy, and many may share one machine.
+func (v *Voter) slotHolders() (holders [roster.Slots]roster.BootKey) {
+	m, p := v.member(), v.promiser()
+	for slot := range holders {
+		if m != nil {
+			holders[slot] = m.Roster.Seats[slot].Voter.Boot
+		} else if p != nil && p.dir.Manifest.Ballot != nil {
+			holders[slot] = p.dir.Manifest.Ballot.Promisers[slot].Boot
+		}
+	}
+	return holders
+}
+
 // compareClocks asks the other slots for the time, if that is due.
 func (v *Voter) compareClocks() {
-	c, now, m := &v.clocks, v.clock.Now, v.member()
-	if m == nil && v.promiser() == nil || c.asked && now < c.askedAt+clocksRetry {
+	c, now, m, holders := &v.clocks, v.clock.Now, v.member(), v.slotHolders()
+	asked := holders == c.holders
+	if holders == [roster.Slots]roster.BootKey{} || asked && now < c.askedAt+clocksRetry {
 		return
 	}
 	date, own, _ := v.dates(false)
 	c.overruled = (date-own).Abs() > clocksSlack || own-v.expiryDate() > clocksSlack
 	own -= now
 	isVague := func(r reading) bool { return now < r.expires && r.latest-r.earliest > clocksSlack }
-	if c.asked && !c.overruled && now < c.askedAt+clocksPeriod && (own-c.ownThen).Abs() <= clocksSlack &&
+	if asked && !c.overruled && now < c.askedAt+clocksPeriod && (own-c.ownThen).Abs() <= clocksSlack &&
 		!slices.ContainsFunc(c.readings[:], isVague) && (m == nil || m.knowsDate()) {
 		return
 	}
-	c.asked, c.askedAt, c.ownThen = true, now, own
+	c.holders, c.askedAt, c.ownThen = holders, now, own
 	v.broadcast(v.known.All(), message.Message{Body: &message.Clock{Asked: now}})
 }
 
@@ -132,7 +147,7 @@ func (e *env) receiveClock(from roster.Process, c *message.Clock) {
 	case from.Slot == e.self.Slot:
 	case c.Date == nil:
 		e.tell(from, &message.Clock{Asked: c.Asked, Asker: from.Boot, Date: new(e.ownDate())})
-	case c.Asker == e.self.Boot && c.Asked <= now:
+	case c.Asker == e.self.Boot && c.Asked <= now && from.Boot == e.clocks.holders[from.Slot]:
 		e.clocks.readings[from.Slot] = reading{*c.Date - now, *c.Date - c.Asked, e.ownDate() - now, now + 3*clocksPeriod}
 	}
 }
