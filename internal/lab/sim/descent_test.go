@@ -34,3 +34,19 @@ func TestTheClientsAreStillJudgedAfterALossyRecover(t *testing.T) {
 		w.Require("calls were lost, and later ones are judged", lost > 0 && caught > 0 && !w.clients.excused)
 	})
 }
+
+func TestAFleetsClientsAreStillJudgedAfterADisaster(t *testing.T) {
+	play(t, scriptSeeds(), func(w *World) {
+		f := NewFleet(w, 2, 2)
+		f.FormAll()
+		f.StartLoad(100 * ms)
+		victim := f.Groups[f.Owners.OwnerOfKey(keyName(0))]
+		backups := victim.BackUp()
+		f.Run(5 * second)
+		f.Disaster(victim, backups)
+		f.Run(3 * second)
+		f.Settle()
+		calls := f.clients.calls[0]
+		f.Require("calls were lost, and the rest are judged", len(victim.referee.keptCalls(calls)) < len(calls) && f.judges(keyName(0)))
+	})
+}

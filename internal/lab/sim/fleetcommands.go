@@ -138,6 +138,9 @@ func (w *World) found(s moves.Step) {
 		}
 		order.Grant, order.RetiredAt = orders.NewGrant(fleetName, w.fleet.hints.FirstGroups(), w.group, s.Found, operatorKey), &s.RetiredAt
 		order.Lossless, order.Level, order.DatedIDs = true, session.NewestLevel, true
+		if w.referee.writtenOff != 0 {
+			w.expectLoss() // its next era may no longer show which entries that plan kept
+		}
 		w.referee.excused = true // its next era need not go on from the last
 		w.give(p, order)
 		delete(w.referee.lossy, order.Ballot.Term) // it had been emptied, so the clients are judged as before

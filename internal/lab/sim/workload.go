@@ -200,7 +200,11 @@ func (w *World) count() {
 func (w *World) checkCount(before []sighting, delta int64, r *Reply) int64 {
 	floor := delta
 	for _, s := range before {
-		if s.group != r.group || !r.group.referee.gaveUp(r.at.Founding, s.at) {
+		era := r.at.Founding
+		if s.group != r.group {
+			era = s.group.referee.roster.Founding().Name()
+		}
+		if !s.group.referee.gaveUp(era, s.at) {
 			floor = max(floor, s.n+delta)
 		}
 	}
