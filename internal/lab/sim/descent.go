@@ -81,7 +81,7 @@ func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
 		if !c.Answered || c.group != r.world || !r.gaveUp(r.roster.Founding().Name(), c.at) {
 			kept = append(kept, c)
 		} else if c.Op.Kind.Writes() && c.Status == session.OK && slices.ContainsFunc(r.history, holdsIt) {
-			kept = append(kept, &Call{Op: c.Op, began: c.began})
+			kept = append(kept, &Call{Op: c.Op, began: c.began, toldFence: c.Fence})
 		}
 	}
 	return kept

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/writeid"
@@ -215,5 +216,35 @@ func TestTheClocksOfRefusedCopiesDecideNoDate(t *testing.T) {
 		isWrong := func(p *Process) bool { return p.voter.ExpiryDate().Sub(epoch.Add(w.now)).Abs() > second }
 		w.Throughout(25*second, "every voter has the right date", func() bool { return !slices.ContainsFunc(five, isWrong) })
 		kill(copies...)
+	})
+}
+
+func TestSlowClocksLowerNoFenceInARecoverWithoutRecords(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		disks := backUpAll(five)
+		w.Run(time.Minute)
+		restartAll(five) // which raises the counter to the time
+		seated(w, five...)
+		lost := w.Do(create(w, "new")).Fence
+		kill(five...)
+		for _, x := range w.Witnesses {
+			x.LoseRecords()
+		}
+		restartAllOn(five, disks)
+		w.Await("it latches", five[0].Is(voter.RecoveryRequired))
+		set := func(lead time.Duration) {
+			for _, p := range five {
+				p.clock.wall = lead
+			}
+		}
+		set(-time.Hour)
+		w.Order(orders.Recover, five[0])
+		w.Throughout(2*second, "clocks that are far behind the operator's stop the recover", five[0].Is(voter.RecoveryRequired))
+		set(-59 * second)
+		recoverExcused(w, five)
+		set(0)
+		w.Run(6 * second) // with no record, the horizon is five seconds ahead
+		w.Require("the new fence is greater than the lost one", w.Do(create(w, "new")).Fence > lost)
 	})
 }

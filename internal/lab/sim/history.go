@@ -26,6 +26,8 @@ type Call struct {
 
 	began, ended time.Duration
 	origin
+	// toldFence is from an answer that a plan has given up. Its client may still quote it.
+	toldFence uint64
 }
 
 func (c *Call) String() string {
@@ -124,7 +126,7 @@ func (m model) write(c *Call) (bool, model) {
 func linearizable(calls []*Call) bool {
 	for _, c := range calls {
 		if !c.Answered {
-			*c = Call{Op: c.Op, began: c.began, ended: math.MaxInt64} // last of all is as good as never
+			*c = Call{Op: c.Op, Fence: c.toldFence, toldFence: c.toldFence, began: c.began, ended: math.MaxInt64} // last of all is as good as never
 		}
 	}
 	byStart := func(a, b *Call) int { return cmp.Compare(a.began, b.began) }

@@ -46,6 +46,9 @@ func (w *World) confirm(kind orders.Kind, p *Process, survey orders.Plan, lifeti
 		w.completeForm(p, order)
 	default:
 		w.planRecovery(w.finding(p, survey), func(plan *rescue.Plan) {
+			for _, part := range plan.Groups {
+				w.tracef("operator", "plans a recover: the obstacle is %v, and %v must be dead", part.Obstacle, part.MustBeDead)
+			}
 			for _, part := range plan.Feasible() {
 				if w.fleet != nil && !w.fleet.accepts(part) {
 					continue

@@ -55,10 +55,10 @@ func LatestTime(now time.Time, groups []*Group) time.Time {
 	return now.Add(-fastest)
 }
 
-// CheckNotAhead keeps a fast clock from setting a restore's floor. A later recovery that had lost its records could not get above that.
+// CheckNotAhead keeps a fast clock from setting the floor of a restore or a recover. A later one that had lost its records could not get above that.
 func CheckNotAhead(groups []*Group) error {
 	if lead := SkewFromMost(groups); lead > longestLead {
-		return fmt.Errorf("this machine's clock is %v ahead of most voters', and a restore would number its fences by it: "+
+		return fmt.Errorf("this machine's clock is %v ahead of most voters', and new fences are numbered by the time: "+
 			"correct whichever clocks are wrong", lead.Round(time.Second))
 	}
 	return nil

@@ -26,5 +26,15 @@ func FleetDatesIDs(all []*admin.Group, ifNoneIsHeard bool) bool {
 
 // GoesByClocks reports whether the plan takes [BirthsSoFar] for lost.
 func (p *Plan) GoesByClocks() bool {
-	return slices.ContainsFunc(p.Feasible(), func(g *GroupPlan) bool { return g.holdings != nil && !g.Survey.Records.Fences() })
+	return slices.ContainsFunc(p.Feasible(), (*GroupPlan).goesByClocks)
+}
+
+func (g *GroupPlan) goesByClocks() bool { return g.holdings != nil && !g.Survey.Records.Fences() }
+
+// checkClocks refuses to guess whether this machine's clock is fast, or most voters' are slow and would reuse lost fences.
+func (p *Plan) checkClocks(g *GroupPlan) error {
+	if !g.goesByClocks() {
+		return nil
+	}
+	return admin.CheckNotAhead(p.Fleet)
 }

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -92,7 +93,7 @@ func NewPlan(op Operator, e Evidence, forget bool) *Plan {
 		}
 	}
 	for _, g := range p.Feasible() {
-		g.Obstacle = p.checkPledges(g)
+		g.Obstacle = cmp.Or(p.checkPledges(g), p.checkClocks(g))
 	}
 	p.redoMoves()
 	for _, g := range p.Feasible() {

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"encoding/binary"
+	"time"
 
 	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/message"
@@ -11,6 +12,7 @@ import (
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
+	"example.com/muster/internal/store/writeid"
 )
 
 // A founding is the entry that a promiser has been told to make.
@@ -42,7 +44,7 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	if f.order != nil {
 		state.KeepHorizon(f.order.DatedIDs && allHaveLevel(f.Voters, session.DatedIDsLevel), f.order.Horizon)
 	}
-	wall := f.Date()
+	wall := f.latestDate()
 	state.Found(f.id, f.Term, f.order != nil, f.Voters, wall)
 	state.Sessions.RaiseLevel(foundingLevel(f.order, f.Voters))
 	recovers := f.order != nil && f.order.Kind == orders.Recover
@@ -91,4 +93,16 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 		return false
 	}
 	return f.takeover != nil && f.takeover.adoptHoldings(state)
+}
+
+// latestDate is the promisers' date, or the one by which the order's horizon was set if that is later.
+// Where clocks stand in for a lost record, a few slow ones must not lower the fences.
+func (f *founding) latestDate() time.Time {
+	date := f.Date()
+	if f.order != nil {
+		if ordered := f.order.Horizon.Last.Add(-writeid.MaxLead).Time(); ordered.After(date) {
+			return ordered
+		}
+	}
+	return date
 }
