@@ -9,3 +9,6 @@
 **Fix.** The plan allows for that difference if the group sees no record, and the other one is in no whole set. A whole set there still stops it, since an era could be serving on it. The operator must then give the group that witness again.
 
 **Test.** `TestARecordThatWasLeftAtAFormerWitnessStopsNoRecover`.
+
+**A second form** was found by seed 711000083 of `TestRandomMoves`. The remaining witness was recovered from three disks, and its record in doubt was behind the dropped one, which the command therefore chose.
+The plan now allows for the difference whenever neither sees a whole set. `TestARecordInDoubtThatIsBehindADroppedOneStopsNoRecover` shows it.

@@ -123,3 +123,23 @@ func TestARecoverFencesThePartnerOfARecordInDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestARecordInDoubtThatIsBehindADroppedOneStopsNoRecover(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		x := w.Witnesses[1]
+		keepers := x.Processes()
+		kill(keepers[3:]...)
+		third := keepers[2].Dir.Copy()
+		kept := savePastTails(w, "saved")
+		w.Configured = []int{1}
+		w.Await("the other record is dropped", usesWitnesses(w, 1))
+		w.Run(3 * second)
+		kill(five...)
+		recoverFromThree(x, keepers, third)
+		restartAll(five)
+		latched(w, five[0], "its record is in doubt")
+		recoverGroup(w, five[0])
+		kept()
+	})
+}

@@ -143,7 +143,8 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 	set := c.Groups[number].Set
 	terms := g.Survey.Records
 	// The group never reads a record that it has dropped, if that is at a witness which is no longer its own.
-	dropped := len(terms.Take) == 0 && len(set.Lost) > 0 && !slices.Contains(p.operator.WitnessesOf(number), set.Records[0].Witness)
+	seesNoWholeSet := len(terms.Take) == 0 || len(terms.Lost) > 0
+	dropped := seesNoWholeSet && len(set.Lost) > 0 && !slices.Contains(p.operator.WitnessesOf(number), set.Records[0].Witness)
 	if !set.Whole() || !set.Served {
 		g.homes, g.Pledged = p.homesOf(g), c.IsDecided(number)
 	}
