@@ -9,3 +9,5 @@ The total begins again at an operator's order, which may renumber a gap or undo 
 `TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers` requires exactly 1, with all 40 events as before.
 
 The audit's consumers now acknowledge that news, and so go on reading. Without a lossy fault, its Go consumer still fails on it.
+
+A second reader (a model) then read the total. It is looser than at `85a9e87a` only by the news itself: a run with no lossy order still allows no gap, and every event is still accounted for.

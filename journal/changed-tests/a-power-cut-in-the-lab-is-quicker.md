@@ -4,3 +4,5 @@
 At about two seconds, witnesses that share hosts [rightly latch](../bugs/a-restart-cleared-the-latch-of-shared-hosts.md), so a slow machine could have failed a test that means a power cut. That was found by reading, and never seen.
 
 The nodes are now killed as soon as their links are down. No connection is seen to close, as before, and no check has changed.
+
+A second reader (a model) found it as strict: the links are still down before any node dies.

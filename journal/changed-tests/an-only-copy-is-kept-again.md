@@ -10,3 +10,7 @@ The census, which the simulator's referee uses too, now counts two parcels for t
 
 `TestAWriteThatAFoundingEmptiesIsNotHeld` emptied its hash slot by a rollback across a move there and back. That now keeps the write, so it first has another recover delete the copy, and requires the same verdict.
 Its old faults are in `TestAnOlderCopyHoldsOnlyTheWritesFromBeforeItLeft`, which requires that no later write is called held.
+
+A second reader (a model) found the tests of the copy stricter, and those of the grow and of the emptied write as strict. The census is more lenient, but only for two parcels that lead to one owner.
+This entry had left out that the open bug's test of a group that was named as dead now requires what it used to expose, as `TestAGroupThatWasNamedAsDeadYieldsTheHashSlotsThatAnotherHasServed`.
+**That is no fix:** the loss is the same, and is now [argued to be unavoidable](../../docs/limits.md#disks-that-turn-up-after-their-loss-was-confirmed). The reader found the argument sound once the other group has served.

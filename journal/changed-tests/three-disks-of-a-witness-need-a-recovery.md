@@ -14,6 +14,8 @@ A second reader (a model) found this **weaker** than it said, in two ways.
 - One record in doubt turned off the referee's check that each hash slot has one owner, for the rest of the run. That excuse is gone: every census is checked as before.
 - The loop in `deploy/kubelab` ignores a failed `recover`, for up to five tries. It still does, so it checks that `site lose` succeeds in the end, but not that each `recover` does.
 
-`TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters` recovers its witness from three disks too, so it now also recovers its group. That change has had no second reader.
+`TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters` recovers its witness from three disks too, so it now also recovers its group.
 
-`TestARecoveryFencesTheSoundRecordBesideOneInDoubt` required that the new era list the sound record. A founder now takes records that it does not list. So the test requires that the new era own that record, with every deletion held back. That change has had no second reader yet.
+`TestARecoveryFencesTheSoundRecordBesideOneInDoubt` required that the new era list the sound record. A founder now takes records that it does not list. So the test requires that the new era own that record, with every deletion held back.
+
+A second reader (a model) found the last test stricter, since it looks at the witness itself. The one before still reads every canary, but is **weaker** about restarting unaided, as the product is.

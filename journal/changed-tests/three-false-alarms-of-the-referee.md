@@ -9,4 +9,4 @@ An independent tester (a model) ran 18,000 fresh seeds at `85a9e87a`, traced the
 | 610000364 of `TestRandomMovesWithEvents`; 610002569 and 610004513 of `TestRandomWithWitnesses` | A superseded disk could dial only two of an era's three voters, so it stayed `waiting`, and never said `refused` | That is excused even if the third could have dialled it | More lenient, in liveness only. It takes three slots to condemn another era's disk, and a voter has no reason to dial a claimant. The disk must still never count |
 
 A further reader (a model) agreed: two are as strict, and the third is **weaker**.
-The old check is back, and [the product passes it](../bugs/an-old-disk-waited-for-a-voter-that-it-could-not-dial.md).
+The old check is back, and [the product passes it](../bugs/an-old-disk-waited-for-a-voter-that-it-could-not-dial.md). A second reader (a model) confirmed that: a disk is excused only if neither side can dial the other.

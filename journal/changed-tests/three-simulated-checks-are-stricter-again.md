@@ -8,6 +8,6 @@
 
 The first two pass 150 seeds. Their remaining excuse stays, since entries that a checkpoint has dropped cannot be sent, and a snapshot costs only time.
 
-[The two tests of an upgrade](each-hash-slot-of-a-command-has-its-own-turn.md) stay as they are: the count of undated IDs that they checked is gone from the product.
+[The two tests of an upgrade](each-hash-slot-of-a-command-has-its-own-turn.md) check the count of undated IDs again, now that the product has it back.
 
-These changes have had no second reader.
+A second reader (a model) found all of these stricter than they had become. The first two remain **weaker** than at `85a9e87a`, where they excused no disk.
