@@ -1,4 +1,4 @@
-"""Runs a part of goclient/main.go beside a fleet, and makes the faults that it asks for."""
+"""Runs a part of a Go program beside a fleet, and makes the faults that it asks for."""
 from lib import *
 import random
 
@@ -42,9 +42,9 @@ def step(name):
         confirmed("recover", "--group", g)
     time.sleep(1.5)
 
-def run(part, groups=3, *flags):
+def run(part, groups=3, *flags, source="goclient"):
     global v
-    program = build("goclient", *["-race"] * ("--race" in sys.argv))
+    program = build(source, *["-race"] * ("--race" in sys.argv))
     init(groups, *flags)
     v = Voters().form()
     p = subprocess.Popen([program, part] + sys.argv[2:3] + ["--control"] * CONTROL, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, group=4242)
