@@ -9,6 +9,9 @@ Models that tested the tools, or read the documents, left these. The ones that s
 | a key that is left in a second folder revives a retired authority | By reading, `begin` makes a new key unless `ca.pem` trusts the one that is left |
 | nothing names `migrate` after a power cut in mid-upgrade | By reading, `status` names it for each latched group |
 | a stand-in's port may be taken | By reading, `muster up` holds back that voter alone and names the port, and `site lose` waits for it |
+| Nudsf: a callback that is slow once is shunned, and then loses notices as `full` | It hung for 3 s, and then took 250 ms for each of 150 notices of 20 kB a second. Of 6,000, 4,770 were parked, and all were delivered |
+| Nudsf: a patch fails against the text that was PUT | It does, for a timer's `expires` with `.000+00:00`, and for an empty `subFilter`. But a patch applies to what a GET shows, and against that it is right |
+| Nudsf: a block may be named `meta` | It is stored and read apart from the meta, which is always the first part |
 
 Not tried: a split after an interrupted `host remove`, which `apply` should merge, and `TOOLATE` for the repeat of an `OWNER.FENCE` across a restore.
 

@@ -10,4 +10,6 @@
 
 **Cost.** A client that logged in with one of several words on a line is shut out.
 
-**Test.** `TestAnEarlierReleasesCommentsNeitherStopAVoterNorLogIn`.
+**What failed.** The old `muster apply` rewrites the file with one word a line, so a published comment's words still looked like passwords. A later tester (a model) logged in with one. In such a file, only generated passwords now count, and up to two words before the first `#`. If that leaves none, the file must be mended before the upgrade.
+
+**Test.** `TestAnEarlierReleasesCommentsNeitherStopAVoterNorLogIn`, `TestACommentThatWasRewrittenWordByWordGivesNoPassword`.

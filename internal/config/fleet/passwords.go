@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -28,10 +29,33 @@ func parsePasswords(text []byte) (passwords []string, _ error) {
 			passwords = append(passwords, words[0])
 		}
 	}
+	if words := strings.Fields(string(text)); len(passwords) > 1 && string(text) == strings.Join(words, "\n")+"\n" {
+		passwords = passwordsAmong(words)
+		if len(passwords) == 0 {
+			return nil, errors.New("its passwords cannot be told from the words of a comment: leave only one password, or two")
+		}
+	}
 	if len(passwords) == 0 || !bytes.HasSuffix(text, []byte("\n")) {
 		return nil, errors.New("it must hold passwords, each followed by a newline. None may have a blank, or begin with #")
 	}
 	return passwords, nil
+}
+
+// generated matches the passwords that any release has made.
+var generated = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+
+// passwordsAmong is for a file that an earlier release may have rewritten with one word a line, so that nothing shows where a comment ends.
+func passwordsAmong(words []string) (passwords []string) {
+	plain := slices.IndexFunc(words, beginsComment)
+	if plain < 0 {
+		plain = len(words)
+	}
+	for i, word := range words {
+		if i < plain && plain <= 2 || generated.MatchString(word) {
+			passwords = append(passwords, word)
+		}
+	}
+	return passwords
 }
 
 func beginsComment(word string) bool { return strings.HasPrefix(word, "#") }
@@ -44,11 +68,10 @@ func parseEditedPasswords(text []byte) ([]string, error) {
 				"Mend it and run `muster apply`. If nobody has edited it", i+1)
 		}
 	}
-	passwords, err := parsePasswords(text)
-	if len(passwords) > 2 {
+	if len(bytes.Fields(text)) > 2 {
 		return nil, errors.New("it must hold one password, or two during a rotation")
 	}
-	return passwords, err
+	return parsePasswords(text)
 }
 
 // AcceptsComments reports whether users.json, which is all that hosts have, lets a word of a comment log in.

@@ -33,3 +33,16 @@ func TestAnEarlierReleasesCommentsNeitherStopAVoterNorLogIn(t *testing.T) {
 	ok(t, os.Remove(c.PasswordsPath())) // as on a host
 	wantOnlyPasswords()
 }
+
+func TestACommentThatWasRewrittenWordByWordGivesNoPassword(t *testing.T) {
+	made := strings.Repeat("A7", 13)
+	for words, want := range map[string]string{
+		made + " # rotated in March": made, "# the fleet's " + made: made, made + " ask the desk": made,
+		"chosen # in March": "chosen", "#note chosen": "chosen", "chosen next": "chosen next", "# the fleet's chosen": "",
+	} {
+		got, err := parsePasswords([]byte(strings.ReplaceAll(words+" ", " ", "\n")))
+		if strings.Join(got, " ") != want || (err != nil) != (want == "") {
+			t.Errorf("%q gives %q, %v", words, got, err)
+		}
+	}
+}

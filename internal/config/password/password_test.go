@@ -12,6 +12,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 // connect returns the two ends of a new TLS connection.
@@ -63,4 +65,9 @@ func TestANewPasswordHasTheShapeOfAnOlderOne(t *testing.T) {
 	if secret := New(); !shape.MatchString(secret) || !IsKey(secret) || !shape.MatchString(rand.Text()) {
 		t.Errorf("a new password is %q", secret)
 	}
+}
+
+func TestOpenBugAPasswordOfAnEarlyReleaseIsSentAsItIs(t *testing.T) {
+	early := rand.Text()
+	openbug.Shows(t, ToSend(early, tls.ConnectionState{}) == early, "whoever has a voter's certificate is given the password")
 }

@@ -181,7 +181,14 @@ func (b *Backup) Prune(ctx context.Context, keep int) (pruned []string, err erro
 		}
 	}
 	slices.SortFunc(older, newestFirst)
-	for _, old := range older[min(keep-1, len(older)):] {
+	for sound := 1; sound < keep; older = older[1:] {
+		if sound+len(older) <= keep {
+			return nil, ctx.Err()
+		} else if older[0].CheckSums(ctx) == nil { // a damaged one stays, but must not take a sound one's place
+			sound++
+		}
+	}
+	for _, old := range older {
 		for _, name := range old.files() {
 			if err := os.Remove(folder(old.Dir).path(name)); err != nil {
 				return pruned, err

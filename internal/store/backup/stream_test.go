@@ -137,6 +137,21 @@ func TestADamagedBackupPrunesNoOlderOne(t *testing.T) {
 	}
 }
 
+func TestADamagedBackupDoesNotCountAmongThoseThatAreKept(t *testing.T) {
+	parent := t.TempDir()
+	var all []*Backup
+	for day, name := range []string{"oldest", "sound", "damaged", "newest"} {
+		w, err := Create(filepath.Join(parent, name), "ours", nil)
+		must(t, err)
+		all = append(all, writeTo(t, w, time.Now().AddDate(0, 0, day)))
+	}
+	part := all[2].Parts[0]
+	must(t, os.WriteFile(filepath.Join(all[2].Dir, part.File), bytes.Repeat([]byte{0xff}, int(part.Bytes)), 0o600))
+	if pruned, err := all[3].Prune(t.Context(), 2); err != nil || len(pruned) != 1 || pruned[0] != all[0].Dir {
+		t.Errorf("pruned %v: %v", pruned, err)
+	}
+}
+
 func TestASecondBackupIntoOneFolderCannotDamageTheFirst(t *testing.T) {
 	dir := t.TempDir()
 	first, err := Create(dir, "ours", nil)
