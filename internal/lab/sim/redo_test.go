@@ -310,24 +310,55 @@ func TestAHashSlotHasOneOwnerThoughItsRoundTripIsCutShort(t *testing.T) {
 	})
 }
 
-func TestOpenBugARollbackDuringASecondMoveSetsTheOnlySessionsAside(t *testing.T) {
-	showsOpenBug(t, "a session that the first owner's five disks had is gone", func(w *World) bool {
-		f := NewFleet(w, 1, 3)
+// showsNeedlessLoss plays an open bug that ends with a group owning "ue", and lacking the session that some old disks have.
+func showsNeedlessLoss(t *testing.T, groups, owner int, script func(*Fleet)) {
+	t.Helper()
+	showsOpenBug(t, "a session that an earlier owner's five disks had is gone", func(w *World) bool {
+		f := NewFleet(w, 1, groups)
 		f.FormAll()
 		f.StartLoad(time.Hour)
 		save(f.World, "ue")
 		f.Run(second)
+		script(f)
+		servedBy(f, owner)
+		return answerOf(f, owner, get("ue")).Status == session.NotFound
+	})
+}
+
+func recoverAll(f *Fleet) {
+	plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+	for _, part := range slices.Concat(plan.Stages...) {
+		awaitPart(f, plan, part)
+	}
+}
+
+func TestOpenBugARollbackDuringASecondMoveSetsTheOnlySessionsAside(t *testing.T) {
+	showsNeedlessLoss(t, 3, 2, func(f *Fleet) {
 		rollBackAcross(f, func() {
 			moveTo(f, 1)
 			f.catch = func(*courier.Batch) bool { return true }
 			instruct(f, f.Sign(2, ue))
 		})
 		f.catch = nil
+		recoverAll(f)
+	})
+}
+
+func TestOpenBugNoMoveIsMadeAgainToAGroupThatIsBeingRetired(t *testing.T) {
+	showsNeedlessLoss(t, 2, 1, func(f *Fleet) {
+		rollBackAcross(f, func() {
+			moveTo(f, 1)
+			askGroup(f, 0, *session.AmendOp(&keyspace.Amendment{FirstGroups: 1, Bar: keyspace.Bar{Serial: 1, From: 1}}))
+		})
+		recoverAll(f)
+	})
+}
+
+func TestOpenBugAnInterruptedRoundTripSetsItsSessionsAside(t *testing.T) {
+	showsNeedlessLoss(t, 2, 1, func(f *Fleet) {
+		rollBackAnExchange(f, func() {})
 		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
-		for _, part := range slices.Concat(plan.Stages...) {
-			awaitPart(f, plan, part)
-		}
-		servedBy(f, 2)
-		return answerOf(f, 2, get("ue")).Status == session.NotFound
+		awaitPart(f, plan, plan.Stages[0][0])
+		f.Recover(f.Groups[1])
 	})
 }
