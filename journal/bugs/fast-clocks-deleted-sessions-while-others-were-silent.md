@@ -13,3 +13,7 @@
 **Cost.** If two voters have never answered, one slow clock makes timers and absolute expiries late.
 
 **Test.** `TestTwoFastClocksEndNoSessionEarlyWhoeverIsSilent`.
+
+**Two more ways** were found by another tester of the core (a model), by reading. A voter with a fast clock took the latest date that its readings allowed, so slow links made expiries early by their delay. It now takes the earliest.
+And two voters that had died with fast clocks outvoted two living ones for ever. The date of expiries is now never later than the median of the fresh readings. `TestAVoterWithAFastClockEndsNoSessionEarly` shows both.
+A clock that is fast by less than the delay of its links still cannot be told from a right one.

@@ -63,7 +63,7 @@ func (e *env) date() time.Duration {
 // expiryDate is one that three clocks have reached, so it can be late, and never early.
 func (e *env) expiryDate() time.Duration {
 	date, _, _ := e.dates(true)
-	return date
+	return min(date, e.date()) // or the last readings of dead voters could outvote the living for ever
 }
 
 // dates returns this machine's date, after the nearest to it that the group's could be. Half of the clocks are at least lag ahead of that.
@@ -90,7 +90,10 @@ func (e *env) dates(forExpiry bool) (date, own, lag time.Duration) {
 	if forExpiry {
 		i = max(len(earliest)-roster.Quorum, 0)
 	}
-	return min(max(own, earliest[i]), latest[i]), own, earliest[len(earliest)/2] - latest[i]
+	if date = min(max(own, earliest[i]), latest[i]); forExpiry && date < own {
+		date = earliest[i] // its own clock is fast, and so says nothing of where in that range the date is
+	}
+	return date, own, earliest[len(earliest)/2] - latest[i]
 }
 
 // knowsDate reports whether the date rests on three clocks, or cannot since some voters have an earlier build.

@@ -1,0 +1,26 @@
+package voter
+
+import (
+	"testing"
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/timers"
+)
+
+func TestAVoterWithAFastClockEndsNoSessionEarly(t *testing.T) {
+	const now, right, fast = time.Hour, 1000 * time.Hour, 1002 * time.Hour
+	prompt := reading{right, right, fast, now + time.Second}
+	delayed := reading{right - time.Second, right + time.Second, fast, now + time.Second}
+	stale := reading{fast, fast, fast, now - time.Second}
+	for name, readings := range map[string][roster.Slots]reading{
+		"two links are slow":                         {{}, prompt, prompt, delayed, delayed},
+		"two voters died while theirs were fast too": {{}, prompt, prompt, stale, stale},
+	} {
+		e := &env{clock: &timers.Clock{Now: now}, clocks: clocks{readings: readings}}
+		e.cfg.Wall = func() time.Time { return time.Unix(0, int64(fast+now)) }
+		if lead := e.expiryDate() - (right + now); lead > 0 || lead < -time.Second {
+			t.Errorf("if %s, the date is ahead by %v", name, lead)
+		}
+	}
+}
