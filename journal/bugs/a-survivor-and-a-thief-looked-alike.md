@@ -17,7 +17,12 @@
 **Not chosen.** Two slots' signatures on each founding would have to outlast the rotation of an authority.
 A witness that an earlier release formed could be given a pass later. But a fork from its earlier snapshots would then have no proof, and one survivor of that would be missed. So such a witness still believes any one slot.
 
-**What is still open.** A thief can hold up a restart. Proofs cannot stop that, since an honest process on an empty disk has none, and a thief can pose as one and then break each promise. It can also plant a record at a witness that has no pass to compare with. Neither loses a write in its test, and no fix for either was built.
+**What is still open.** A thief can hold up a restart. Proofs cannot stop that, since an honest process on an empty disk has none, and a thief can pose as one and then break each promise. It can also plant a record at a witness that has no pass to compare with. Neither loses a write in its test. A fix for each was tried, and taken back:
+
+| attempt | result |
+|---|---|
+| A survey believes "there is a leader" only with a proof | That test's lie stopped working. But a thief that says that it is busy, or that its disk is empty, still kept four sound voters from restarting |
+| A witness accepts a Create beside a record with another pass | The group got its true record. But a thief could then add a false one at any time, which a founder might prefer, and `TestOneCertificateChangesNoRecord` failed |
 
 **Cost.** A new field in five messages, which older builds ignore. A proof is demanded only while all five voters' builds send them. With a disk as well as a certificate, a thief can now latch a data group, which it could already stop.
 

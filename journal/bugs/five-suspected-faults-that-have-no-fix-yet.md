@@ -8,4 +8,4 @@
 | Three of a witness's disks go back, and a group then restarts from three old or lagging disks | `TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut` shows it, with all five gone back | If the witness's other two disks lag as well, all that runs has the bytes of an earlier power cut. If they do not, they have the records |
 | A log's last record is damaged, and is taken for a torn write | [Fixed in part](a-damaged-last-record-passed-for-a-torn-write.md) | The rest takes a second sync before each acknowledgement |
 | On Kubernetes, `upgrade --files-only waive` does not check that the old voters have restarted | [Fixed since](marks-were-waived-too-early-on-kubernetes.md) | |
-| Clocks that were ahead make IDs too late when that time comes | A script shows it | Once a reply is forgotten, its repeat and a new ID of that birth look the same. The store would have to keep such replies until the date has passed their births, which needs a bound on their memory. That was not built |
+| Clocks that were ahead make IDs too late when that time comes | A script shows it | Once a reply is forgotten, its repeat and a new ID of that birth look the same. The store would have to keep every such ID until the date has passed its birth. An hour ahead is 30 windows' worth of IDs, which would refuse writes as `OOM` instead. Refusing a date that leaps ahead of log time would stop writes whenever slow clocks are corrected. Neither was built |

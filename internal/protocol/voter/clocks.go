@@ -90,7 +90,8 @@ func (e *env) dates(forExpiry bool) (date, own, lag time.Duration) {
 	if forExpiry {
 		i = max(len(earliest)-roster.Quorum, 0)
 	}
-	if date = min(max(own, earliest[i]), latest[i]); forExpiry && date < own {
+	date = min(max(own, earliest[i]), latest[i])
+	if forExpiry && date < own {
 		date = earliest[i] // its own clock is fast, and so says nothing of where in that range the date is
 	}
 	return date, own, earliest[len(earliest)/2] - latest[i]
