@@ -6,8 +6,11 @@
 
 **Cause.** The date became a TTL by the third highest clock, which was the slowest. No choice is right there: one slow clock and two fast ones give the same three readings.
 
-**Fix.** While half of the clocks that a voter has heard are over 5 s ahead of that date, it refuses `EXAT` and `PXAT`. With five clocks that cannot happen.
+**Fix.** While half of the clocks that a voter has heard are over 5 s ahead of that date, it refuses `EXAT` and `PXAT`. With five running voters that cannot happen.
 The refusal takes the path of a bad ID, so a pipeline keeps its order, a transaction is refused whole, and a repeat still gets its first reply.
+
+**What failed.** A tester of the fix (a model) made the leader the slow one, beside two voters that had been dead for 30 s. Their old readings count as no later than its own, so it had no doubt.
+It now also compares the fresh readings alone (`TestASlowClockBesideTwoVotersThatHaveLongBeenDeadPutsTheDateInDoubt`).
 
 **Not chosen.** Storing the date in place of a TTL. Every command that reads or changes a TTL would need a second form, and a key whose date had passed would still be readable meanwhile.
 

@@ -248,3 +248,16 @@ func TestSlowClocksLowerNoFenceInARecoverWithoutRecords(t *testing.T) {
 		w.Require("the new fence is greater than the lost one", w.Do(create(w, "new")).Fence > lost)
 	})
 }
+
+func TestASlowClockBesideTwoVotersThatHaveLongBeenDeadPutsTheDateInDoubt(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		kill(five[3:]...)
+		w.Throughout(40*second, "right clocks leave no doubt", func() bool { return !five[0].voter.DoubtsExpiryDate() })
+		five[0].clock.wall = -time.Hour
+		w.Run(3 * second)
+		w.Require("the slow voter doubts its date", five[0].voter.DoubtsExpiryDate())
+		five[0].clock.wall = 0
+		restartAll(five[3:])
+	})
+}

@@ -48,11 +48,12 @@ func (e *env) ownDate() time.Duration { return e.cfg.Wall().Sub(time.Unix(0, 0))
 // ExpiryDate returns the time by which sessions end and timers fire.
 func (e *env) ExpiryDate() time.Time { return time.Unix(0, int64(e.expiryDate())) }
 
-// DoubtsExpiryDate reports whether half of the clocks that it has heard are well ahead of that date.
+// DoubtsExpiryDate reports whether half of the clocks that it has heard, ever or lately, are well ahead of that date.
 // Either they are fast or the rest are slow, and only the silent slots could tell which.
 func (e *env) DoubtsExpiryDate() bool {
-	_, _, lag := e.dates(true)
-	return lag > writeid.MaxLead
+	_, _, ofAll := e.dates(true)
+	_, _, ofFresh := e.dates(false)
+	return max(ofAll, ofFresh)-e.expiryDate() > writeid.MaxLead
 }
 
 func (e *env) date() time.Duration {
@@ -66,8 +67,8 @@ func (e *env) expiryDate() time.Duration {
 	return min(date, e.date()) // or the last readings of dead voters could outvote the living for ever
 }
 
-// dates returns this machine's date, after the nearest to it that the group's could be. Half of the clocks are at least lag ahead of that.
-func (e *env) dates(forExpiry bool) (date, own, lag time.Duration) {
+// dates returns this machine's date, after the nearest to it that the group's could be. Half of the clocks have reached upper.
+func (e *env) dates(forExpiry bool) (date, own, upper time.Duration) {
 	own, now := e.ownDate(), e.clock.Now
 	if e.cfg.Clock != nil {
 		now = e.cfg.Clock() // the turn may have been long
@@ -94,7 +95,7 @@ func (e *env) dates(forExpiry bool) (date, own, lag time.Duration) {
 	if forExpiry && date < own {
 		date = earliest[i] // its own clock is fast, and so says nothing of where in that range the date is
 	}
-	return date, own, earliest[len(earliest)/2] - latest[i]
+	return date, own, earliest[len(earliest)/2]
 }
 
 // knowsDate reports whether the date rests on three clocks, or cannot since some voters have an earlier build.
