@@ -13,7 +13,7 @@ func (h *history) checkAroundLoss(l *ledger, fault span) {
 		// After that limit the IDs of lost writes count as new, and their repeats are not in the record.
 		if after, first := opsAfter(fault, ops); len(after) > 0 && l.Issues[wholeFleetBack] == 0 {
 			events := slices.DeleteFunc(slices.Clone(h.events[key]), func(e event) bool { return e.version < first })
-			checkSession(l.about(), after, events, h.drained)
+			checkSession(l.about(), after, events, h.drained && h.unsubscribed&only(firstOwner(keyName(uint16(key)))) == 0)
 			l.Counts["operations after a loss"] += len(after)
 		}
 	}

@@ -222,6 +222,11 @@ func (f *fleet) audit() *ledger {
 	}
 
 	if f.Beyond {
+		for group := range groups {
+			if f.losses.mayCover(group, logEntry{index: 1}) {
+				f.unsubscribed |= only(group)
+			}
+		}
 		f.checkAroundLoss(f.ledger, f.lossyFault)
 	}
 	f.history.check(f.ledger)

@@ -137,6 +137,8 @@ type history struct {
 	lookups []lookup
 	// drained says that the consumer read to the end, and missed nothing.
 	drained bool
+	// unsubscribed has the groups whose plans gave up everything, and so the consumer too.
+	unsubscribed groupSet
 	// endOfRecord is when the restore began, after which a read belongs to no session's history.
 	endOfRecord time.Duration
 	// transfers are those that a reader saw, and those that were said not to be applied.
