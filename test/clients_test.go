@@ -154,7 +154,7 @@ func TestStockClientsFollowAFailover(t *testing.T) {
 
 func TestAPipelineKeepsItsOrderAcrossGroups(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 3, Settings: rigtest.Calm})
+	f := rigtest.New(t, rig.Options{Groups: 3})
 	f.Boot()
 	client := newSaver(t, f).client
 	// Each try has keys of its own: an election may leave a plain write in doubt.
@@ -188,7 +188,7 @@ func run(t *testing.T, program string, args ...string) string {
 func TestRedisTools(t *testing.T) {
 	t.Parallel()
 	cli, benchmark := rigtest.Need(t, "redis-cli", "redis-tools"), rigtest.Need(t, "redis-benchmark", "redis-tools")
-	f := rigtest.New(t, rig.Options{Groups: 3, Settings: rigtest.Calm})
+	f := rigtest.New(t, rig.Options{Groups: 3})
 	first := f.Boot()[0]
 	follower := f.Followers(first...)[0]
 	port := strconv.Itoa(follower.Port)

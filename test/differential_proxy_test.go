@@ -21,7 +21,7 @@ var notQueued = regexp.MustCompile(`^(DBSIZE|PING|ECHO|P?TTL)$`)
 func TestCommandsWorkAsInRedisThroughTheProxy(t *testing.T) {
 	t.Parallel()
 	redisAddr := startRedis(t)
-	f := rigtest.New(t, rig.Options{Groups: 2, Settings: rigtest.Calm})
+	f := rigtest.New(t, rig.Options{Groups: 2})
 	f.Boot()
 	firstPort := rigtest.Ports(t, 1)
 	addr := "127.0.0.1:" + strconv.Itoa(firstPort)

@@ -28,7 +28,7 @@ import (
 func TestCommandsWorkAsInRedis(t *testing.T) {
 	t.Parallel()
 	redisAddr := startRedis(t)
-	f := rigtest.New(t, rig.Options{Settings: rigtest.Calm})
+	f := rigtest.New(t, rig.Options{})
 	voters := f.Boot()[0]
 
 	for _, protocol := range []string{"2", "3"} {

@@ -34,7 +34,7 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 		"go-redis": goRedis(3), "rueidis": newRueidis, "redis-cli": redisCLI, "redis-py": redisPy, "ioredis": ioredis,
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newTwoGroupsWith(t, rigtest.Calm)
+			g := newTwoGroups(t)
 			homes := g.Config.Peers(0)
 			client := connect(t, homes[:])
 			var calls atomic.Int64

@@ -32,11 +32,9 @@ type twoGroups struct {
 	client   *redis.ClusterClient
 }
 
-func newTwoGroups(t *testing.T) *twoGroups { return newTwoGroupsWith(t, fleet.Settings{}) }
-
-func newTwoGroupsWith(t *testing.T, settings fleet.Settings) *twoGroups {
+func newTwoGroups(t *testing.T) *twoGroups {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings})
+	f := rigtest.New(t, rig.Options{Groups: 2})
 	g := &twoGroups{Fleet: f, t: t, voters: f.Boot(), finished: keyspace.Even(2)}
 	g.client = redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{g.voters[0][0].Addr(), g.voters[1][0].Addr()}})
 	t.Cleanup(func() { g.client.Close() })
@@ -207,7 +205,7 @@ client.once("ready", () => require("readline").createInterface({ input: process.
 `
 
 func TestIoredisFollowsAMoveInsideATransaction(t *testing.T) {
-	g := newTwoGroupsWith(t, rigtest.Calm)
+	g := newTwoGroups(t)
 	send := ioredisWith(nodeTransactionScript)(t, []string{g.voters[0][0].Addr()})
 	first, err := send(t.Context(), "incr", "counter")
 	must(t, err)

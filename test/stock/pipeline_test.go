@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
@@ -45,9 +46,7 @@ func writeAllThenRead(conn net.Conn) error {
 
 func TestALongPipelineIsAnsweredThoughItIsWrittenBeforeAnyOfItIsRead(t *testing.T) {
 	t.Parallel()
-	settings := rigtest.Calm
-	settings.ClientTLS = "required"
-	f := rigtest.New(t, rig.Options{Settings: settings})
+	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{ClientTLS: "required"}})
 	voters := f.Boot()[0]
 	trust, _, err := f.Config.ClientCredentials("127.0.0.1")
 	require.NoError(t, err)
