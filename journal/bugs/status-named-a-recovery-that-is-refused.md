@@ -8,6 +8,8 @@
 
 **Fix.** In a fleet of hosts, a latched witness with a slot down is sent to `site lose`.
 
+**A like fault,** which an independent tester of the operator's tools (a model) saw: a fleet that had accepted sharing was told that accepting it would end its latch. It is now sent to `recover`.
+
 **Cost.** None.
 
-**Test.** `TestAWitnessThatLacksAHostIsNotSentToARecoveryThatWouldBeRefused`.
+**Test.** `TestAWitnessThatLacksAHostIsNotSentToARecoveryThatWouldBeRefused` and `TestAFleetThatHasAcceptedSharingIsNotToldToAcceptIt`.

@@ -94,7 +94,8 @@ func TestAGroupWithoutReceiptsIsToldWhichWitnessItNeeds(t *testing.T) {
 	}
 }
 
-func TestAWitnessThatLacksAHostIsNotSentToARecoveryThatWouldBeRefused(t *testing.T) {
+// latchedSharingWitness returns the problem of one whose fleet has accepted sharing.
+func latchedSharingWitness(t *testing.T, editLast func(*admin.Answer)) admin.Problem {
 	options := fleet.Options{Groups: 1, AcceptsSharing: true}
 	for name := range strings.SplitSeq("abcde", "") {
 		options.Hosts = append(options.Hosts, fleet.Host{Name: name + ".invalid"})
@@ -105,8 +106,19 @@ func TestAWitnessThatLacksAHostIsNotSentToARecoveryThatWouldBeRefused(t *testing
 	for _, a := range answers {
 		a.Status.State, a.Status.Role = voter.RecoveryRequired, voter.NoRole
 	}
-	admintest.Fail(&answers[4], syscall.ECONNREFUSED)
-	got := witnessProblem(admin.NewClient(f), admin.GroupFromAnswers(witness.Group(0), admintest.Homes, answers))
+	editLast(&answers[4])
+	return witnessProblem(admin.NewClient(f), admin.GroupFromAnswers(witness.Group(0), admintest.Homes, answers))
+}
+
+func TestAFleetThatHasAcceptedSharingIsNotToldToAcceptIt(t *testing.T) {
+	got := latchedSharingWitness(t, func(a *admin.Answer) { a.Status.Doubts = []evidence.DoubtKind{evidence.SharedHosts} })
+	if strings.Contains(got.Advice, "accept") || !strings.Contains(got.Advice, "clones") {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAWitnessThatLacksAHostIsNotSentToARecoveryThatWouldBeRefused(t *testing.T) {
+	got := latchedSharingWitness(t, func(a *admin.Answer) { admintest.Fail(a, syscall.ECONNREFUSED) })
 	if !strings.Contains(got.Command, "site lose") || !strings.Contains(got.Command, fleet.HostOf(admintest.Homes[4])) {
 		t.Errorf("got %+v", got)
 	}
