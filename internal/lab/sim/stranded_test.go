@@ -39,28 +39,40 @@ func TestAFounderThatReachesNoWitnessIsNotChosenForEver(t *testing.T) {
 	})
 }
 
+// seventhFounder loses the orders of seven roll calls, so that the timeouts grow long, and returns the last one's founder.
+func seventhFounder(w *World, five []*Process) *Process {
+	w.Run(30 * second)
+	onlyCoordinator(w, 4) // so that the founder is told by a message
+	told := w.Catch(is[message.BeginEra])
+	defer told.Lift()
+	restartAll(five)
+	terms := map[uint64]*Process{}
+	w.Require("seven founders are chosen", w.Within(time.Hour, func() bool {
+		for _, p := range told.Caught {
+			terms[p.Body.(*message.BeginEra).Term] = p.To
+		}
+		told.Caught = nil
+		return len(terms) == 7
+	}))
+	return terms[slices.Max(slices.Collect(maps.Keys(terms)))]
+}
+
 func TestNobodyWaitsLongForAFounderThatStaysDead(t *testing.T) {
 	scenario(t, func(w *World) {
 		five := atRestWithWitnesses(w, 2)
 		kept := save(w, "saved")
-		w.Run(30 * second)
-		onlyCoordinator(w, 4) // so that the founder is told by a message
-		told := w.Catch(is[message.BeginEra])
-		restartAll(five)
-		terms := map[uint64]*Process{}
-		w.Require("lost orders make the timeouts long", w.Within(time.Hour, func() bool {
-			for _, p := range told.Caught {
-				terms[p.Body.(*message.BeginEra).Term] = p.To
-			}
-			told.Caught = nil
-			return len(terms) == 7
-		}))
-		founder := terms[slices.Max(slices.Collect(maps.Keys(terms)))]
+		founder := seventhFounder(w, five)
 		founder.Kill()
-		told.Lift()
 		promptly(w, "there is a leader", someoneLeads(w))
 		kept()
 		founder.Restart()
+	})
+}
+
+func TestOpenBugAFounderWhoseHostGoesDarkIsWaitedFor(t *testing.T) {
+	showsOpenBug(t, "four voters wait over a minute for the fifth", func(w *World) bool {
+		seventhFounder(w, atRestWithWitnesses(w, 2)).Vanish()
+		return !w.Within(time.Minute, someoneLeads(w))
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
@@ -170,6 +171,16 @@ func TestRestartsSetNoMoreLogsAsideWhileOneCannotBeRenamed(t *testing.T) {
 	if !holds(disk, foundedBy(eras...).Applied) {
 		t.Errorf("[lost-write] a second restore has left only %v", disk.Files("data"))
 	}
+}
+
+func TestOpenBugLogsThatWereSetAsideAreNeverDeleted(t *testing.T) {
+	disk, eras := memfs.New(), []bool{}
+	for range 10 {
+		eras = append(eras, true)
+		joining(Manifest{SetAside: true}, foundedBy(eras...))(processOn(disk))
+	}
+	reclaiming(processOn(disk))
+	openbug.Shows(t, countLogs(disk) == 10, "a voter that lacks room keeps the logs of all ten restores")
 }
 
 // The restore may not rename the old subdirectory. Then its permissions are mended, and the voter is restarted.
