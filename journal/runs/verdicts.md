@@ -16,7 +16,7 @@ Of the 419 promises, 226 held, 97 held in part, 31 were broken, and 65 are unche
 | broken | `385c47fb` | 1, 3, 141, 179 | the clock of refused copies deleted live sessions. Fixed since |
 | broken | `385c47fb` | 9 | that clock, and the snapshots below |
 | broken | `385c47fb` | 175 | that clock, and a `recover` that dropped sessions after opposite moves, or with a witness rebuilt. Fixed since, but for the rebuilt witness |
-| broken | `385c47fb` | 2, 12, 101, 123 | data hosts that went back to snapshots from before their witnesses were parted served old data. Not fixed: `rebalance` and the manual now say to delete those snapshots |
+| broken | `385c47fb` | 2, 12, 101, 123 | data hosts that went back to snapshots from before their witnesses were parted served old data. That is [a limit](../../docs/limits.md#witnesses-that-go-back-too), and not fixed. `rebalance` and the manual now say to delete those snapshots |
 | broken | `385c47fb` | 37 | two slow clocks let a `recover` lower fences. Fixed since |
 | broken | `385c47fb` | 11, 34, 73 | a group's restart shut a Go client out, with no wrong reply. Fixed since |
 | broken | `385c47fb` | 69 | calls with aliases hid a loss in the Go client. Fixed since |
