@@ -81,7 +81,7 @@ and for [each series of runs](runs).
 - [backup-stream](backup-stream.md): A backup that can leave a pod
 - [backup](backup.md): A restore empties, loads, and only then opens
 - [deeds](deeds.md): The routing map in a resize: only what has moved, and only under the operator's signature
-- [leads-on-owners](leads-on-owners.md): Leads on owners that were not fixed
+- [leads-on-owners](leads-on-owners.md): Leads on owners and resizes
 - [moves-and-marks](moves-and-marks.md): Where moves meet marks
 - [moves](moves.md): Moving hash slots
 - [ownership](ownership.md): The witnesses' records say who owns a hash slot

@@ -1,4 +1,4 @@
-# A group that a `recover` heard on the wrong disks comes back as a second owner (open in part)
+# A group that a `recover` heard on the wrong disks comes back as a second owner
 
 **Found by** the simulator's random runs: `TestRandomMoves`, seed 93103187 at `34be90cd`.
 

@@ -1,4 +1,4 @@
-# One group's fault can stop another's writes, or its restart (open)
+# One group's fault can stop another's writes, or its restart
 
 **Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
 

@@ -1,4 +1,4 @@
-# A rollback that no other disk remembers loses saved writes (open)
+# A rollback that no other disk remembers loses saved writes
 
 **Found by** the outside review of `6876a3c`.
 
