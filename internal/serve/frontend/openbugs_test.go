@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/protocol/voter"
 )
 
 func TestOpenBugALookupMissesAValueThatWasGivenAsATag(t *testing.T) {
@@ -33,4 +34,13 @@ func TestOpenBugOneUsersRevocationRefusesAnothersToken(t *testing.T) {
 	f.expect(smf, "SESSION.REVOKE smf:k smf:{a} "+f.expect(smf, "ALIAS.RESERVE smf:{a} smf:k", `^"`), `^"`)
 	got := f.expect(amf, "SESSION.CREATE amf:k amf v ALIAS amf:{a} "+earlier, "")
 	openbug.Shows(t, strings.Contains(got, "REVOKED"), "the other user gets %s", got)
+}
+
+func TestOpenBugALeaderThatNoOtherGroupAnswersCannotTellACutFromAnOutage(t *testing.T) {
+	s, b := loneLeader()
+	openbug.Shows(t, strings.Contains(string(askForMap(s).out), "CLUSTERDOWN"), "a new client gets no map, though the others may only be down")
+	w := dial(s)
+	w.arrive(frame("GET", "k"))
+	b.finish(0, &voter.Refusal{Kind: voter.Down})
+	openbug.Shows(t, !strings.Contains(string(w.out), "MOVED"), "phpredis is not redirected, though there may be a successor")
 }
