@@ -130,12 +130,12 @@ func TestOneOfManyCallsReportsALoss(t *testing.T) {
 func TestAListingReportsTheLossThatItYields(t *testing.T) {
 	c := (&stage{script: &script{}}).connect(t, client.Options{})
 	c.FindLoss(inGroup0)
-	for _, want := range []error{client.ErrLost, nil} {
-		var got error
-		for _, got = range c.List(t.Context(), client.Filter{Prefix: unique(inGroup0)}) {
+	key := unique(inGroup0)
+	for _, listed := range c.List(t.Context(), client.Filter{Prefix: key}) {
+		if _, err := client.Bytes(c).Get(t.Context(), key); !errors.Is(listed, client.ErrLost) || !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("it yielded %v, and the next call got %v", listed, err)
 		}
-		if !errors.Is(got, want) {
-			t.Errorf("got %v, want %v", got, want)
-		}
+		return
 	}
+	t.Error("it yielded nothing")
 }
