@@ -108,7 +108,10 @@ func (ls *lanes) take(l *lane, open int) (next []*errand) {
 // begin returns the calls that are admitted, and ends the others.
 func (ls *lanes) begin(next []*errand) (admitted []*errand) {
 	for _, e := range next {
-		e.tell = ls.client.callHook(ls.callers, e.call)
+		e.tell = func(error) {}
+		if e.effect != judging {
+			e.tell = ls.client.callHook(ls.callers, e.call)
+		}
 		if ls.client.begin(ls.ctx, &e.course, e.effect) {
 			e.call.expires = ls.expires
 			admitted = append(admitted, e)

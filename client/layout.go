@@ -224,18 +224,12 @@ func (c *Client) reloadAfter(ctx context.Context, stale anchor, wait *backoff) e
 // checkMap makes the map agree with that of a key's group, unless it did less than silentAfter ago.
 // If anyFresh is set, one that has been fetched since will do, so that a resize cannot keep the caller waiting.
 func (c *Client) checkMap(ctx context.Context, key string, anyFresh bool) error {
-	for began, wait := clock(), backoff(0); int64(began) >= c.fleet.checkedUntil.Load(); {
-		question := callFor([]byte(key))
-		question.add("SESSION.GROUPS")
-		reply, err := c.repeat(ctx, judging, question)
-		var keys []string
-		for f := fieldsOf(reply, &err); f.more(); {
-			keys = append(keys, f.text())
-		}
+	for began, wait := clock(), backoff(0); c.mustCheckMap(began); {
+		reply, err := c.repeat(ctx, judging, askForAnchors(key))
+		agrees := c.compareAnchors(began, fieldsOf(reply, &err))
 		switch {
 		case err != nil:
-		case slices.EqualFunc(*c.fleet.anchors.Load(), keys, func(a anchor, key string) bool { return a.key == key }):
-			c.fleet.checkedUntil.Store(int64(began + silentAfter))
+		case agrees:
 			return nil
 		case clock()-began > patience:
 			err = errStuck
@@ -251,4 +245,25 @@ func (c *Client) checkMap(ctx context.Context, key string, anyFresh bool) error 
 		}
 	}
 	return nil
+}
+
+func (c *Client) mustCheckMap(at time.Duration) bool { return int64(at) >= c.fleet.checkedUntil.Load() }
+
+func askForAnchors(key string) *call {
+	question := callFor([]byte(key))
+	question.add("SESSION.GROUPS")
+	return question
+}
+
+// compareAnchors reports whether the map has those of a reply. If so, it counts as checked.
+func (c *Client) compareAnchors(asked time.Duration, reply *fields) bool {
+	var keys []string
+	for reply.more() {
+		keys = append(keys, reply.text())
+	}
+	agrees := slices.EqualFunc(*c.fleet.anchors.Load(), keys, func(a anchor, key string) bool { return a.key == key })
+	if agrees {
+		c.fleet.checkedUntil.Store(int64(asked + silentAfter))
+	}
+	return agrees
 }

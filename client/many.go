@@ -62,7 +62,7 @@ func (b *Batch[T]) Send(ctx context.Context) []Written {
 	s := sending{lanes: c.newLanes(ctx), turns: make(chan struct{}, max(c.atOnce(2*reservationsAtOnce)/2, 1))}
 	results := make([]Written, len(writes))
 	s.mayHaveLost = sync.OnceValue(func() bool {
-		return int64(clock()) >= c.fleet.checkedUntil.Load() || len(c.probeSilent()) > 0 || len(c.losses.unreported()) > 0
+		return c.mustCheckMap(clock()) || len(c.probeSilent()) > 0 || len(c.losses.unreported()) > 0
 	})
 	for i, w := range writes {
 		results[i].Key = w.key
@@ -82,8 +82,8 @@ type sending struct {
 	alone sync.WaitGroup
 	turns chan struct{} // of the writes that go alone
 
-	mayHaveLost func() bool
-	searches    sync.Map // by an alias's group, a func that returns what lossOfAliases found
+	mayHaveLost         func() bool
+	mapChecks, searches sync.Map // see once
 }
 
 // reserve makes those of a write's reservations that nothing stands in the way of, and then sends it.
@@ -134,20 +134,45 @@ func (s *sending) send(w *write, result *Written) {
 
 // lossOfAliases is like the client's, but asks each group once for the whole batch.
 func (s *sending) lossOfAliases(w *write) error {
+	err := s.once(&s.mapChecks, w.key, s.checkMap)
 	for _, r := range w.aliases {
-		if !r.takesAlias() {
-			continue
-		}
-		search, _ := s.searches.LoadOrStore(s.client.groupOf([]byte(r.alias)), sync.OnceValue(func() error {
-			ctx, cancel := context.WithTimeout(s.ctx, s.expires-clock())
-			defer cancel()
-			return s.client.lossOfAlias(ctx, r.alias)
-		}))
-		if err := search.(func() error)(); err != nil {
-			return err
+		if err == nil && r.takesAlias() {
+			err = s.once(&s.searches, r.alias, func(ctx context.Context, alias string) error { return s.client.probeAll(ctx, alias, 0, nil) })
 		}
 	}
-	return nil
+	return err
+}
+
+// once takes a step for all the names of one group. Many writes share its error, so it tries again for a while to find room.
+func (s *sending) once(byGroup *sync.Map, name string, step func(ctx context.Context, name string) error) error {
+	outcome, _ := byGroup.LoadOrStore(s.client.groupOf([]byte(name)), sync.OnceValue(func() error {
+		ctx, cancel := context.WithTimeout(s.ctx, s.expires-clock())
+		defer cancel()
+		for wait := backoff(0); ; {
+			err := step(ctx, name)
+			if !errors.Is(err, ErrOverloaded) || wait == backoff(longestBackoff) || wait.sleep(ctx) != nil {
+				return err
+			}
+		}
+	}))
+	return outcome.(func() error)()
+}
+
+// checkMap is like the client's, but first asks in the key's lane, which takes no more room than the batch has.
+func (s *sending) checkMap(ctx context.Context, key string) (err error) {
+	c, began, agrees, answered := s.client, clock(), false, make(chan struct{})
+	if !c.mustCheckMap(began) {
+		return nil
+	}
+	s.add(judging, askForAnchors(key), func(reply []byte, failure error) {
+		err = failure
+		agrees = c.compareAnchors(began, fieldsOf(reply, &err))
+		close(answered)
+	})
+	if <-answered; agrees || err != nil {
+		return err
+	}
+	return c.checkMap(ctx, key, true)
 }
 
 func (s *sending) sendInLane(w *write, result *Written) {

@@ -279,3 +279,46 @@ func TestAnUndatedIDIsRejectedByEveryKindOfWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatHasReservedAheadGetsItsMapFromItsOwnGroup(t *testing.T) {
+	for _, batched := range []bool{false, true} {
+		key, alias := unique(inGroup0), unique(inGroup1)
+		reserved := must(rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}}).Reserve(t.Context(), key, alias))
+		ctx, giveUp := context.WithCancel(t.Context())
+		defer giveUp()
+		var sent atomic.Bool // its outcome is not judged, since a slow run's reservation may have been swept
+		s := &stage{script: &script{command: "session.create", mishaps: []mishap{func(send func() error) error { sent.Store(true); return send() }}}}
+		sessions := client.Bytes(rigtest.Dial(t, client.Options{
+			Addrs: calmFleet().Config.Voters[0],
+			Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if slices.Contains(calmFleet().Config.Voters[1], addr) {
+					giveUp()
+					return nil, net.ErrClosed
+				}
+				return s.dial(ctx, network, addr)
+			},
+		}))
+		var err error
+		if batch := sessions.Batch(); batched {
+			batch.Create(key, "smf", nil, reserved)
+			err = batch.Send(ctx)[0].Err
+		} else {
+			_, err = sessions.Create(ctx, key, "smf", nil, reserved)
+		}
+		if !sent.Load() {
+			t.Errorf("in a batch: %t; got %v", batched, err)
+		}
+	}
+}
+
+func TestALoneBatchWithAliasesDoesNotOverloadItsClient(t *testing.T) {
+	batch := client.Bytes(rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}, MaxCalls: 2})).Batch()
+	for _, key := range freshKeys(40) {
+		batch.Create(key, "smf", nil, client.Alias(key+"alias"))
+	}
+	for _, w := range batch.Send(t.Context()) {
+		if w.Err != nil {
+			t.Fatalf("got %+v", w)
+		}
+	}
+}

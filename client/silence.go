@@ -80,17 +80,13 @@ func (c *Client) lossOfAliases(ctx context.Context, writes ...*write) error {
 		for _, r := range w.aliases {
 			if g := c.groupOf([]byte(r.alias)); r.takesAlias() && !asked[g] {
 				asked[g] = true
-				if err := c.lossOfAlias(ctx, r.alias); err != nil {
+				if err := c.probeAll(ctx, r.alias, 0, c.checkMap(asSteps(ctx), w.key, true)); err != nil {
 					return err
 				}
 			}
 		}
 	}
 	return nil
-}
-
-func (c *Client) lossOfAlias(ctx context.Context, alias string) error {
-	return c.probeAll(ctx, alias, 0, c.checkMap(asSteps(ctx), alias, true))
 }
 
 func (r *reservation) takesAlias() bool { return !r.isLookup && r.token != inherit }

@@ -8,6 +8,8 @@
 
 **Fix.** So does the write, in a batch too. One fetch of the map is enough for it, since in a resize the map might never stand still.
 
-**Cost.** Once a second, the writes that take aliases wait for one more exchange with the alias's group. During a resize they also wait for a fetch of the map. That was not measured.
+**What failed.** At first it asked the alias's group. A tester of the fix (a model) showed that a write which had reserved ahead then failed while that group was down. It now asks its key's group. And a batch's question took room beside its lanes, so with `MaxCalls` at 4 one refusal failed all 300 writes. It now goes in the lane, and a step that many writes share tries again for room.
 
-**Test.** `TestALookupReportsTheLossOfASessionThatHadMoved`.
+**Cost.** Once a second, the writes that take aliases wait for one more exchange with their own group. During a resize they also wait for a fetch of the map. That was not measured.
+
+**Test.** `TestALookupReportsTheLossOfASessionThatHadMoved`, `TestAWriteThatHasReservedAheadGetsItsMapFromItsOwnGroup`, `TestALoneBatchWithAliasesDoesNotOverloadItsClient`.
