@@ -312,12 +312,15 @@ func TestAWriteThatHasReservedAheadGetsItsMapFromItsOwnGroup(t *testing.T) {
 }
 
 func TestALoneBatchWithAliasesDoesNotOverloadItsClient(t *testing.T) {
-	batch := client.Bytes(rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}, MaxCalls: 2})).Batch()
-	for _, key := range freshKeys(40) {
-		batch.Create(key, "smf", nil, client.Alias(key+"alias"))
+	// Refused writes keep the lane busy, and leave nothing for which a slow run would probe the group.
+	s := &stage{script: &script{command: "session.delete", mishaps: []mishap{says("ERR no")}, endless: true}}
+	batch := client.Bytes(s.connect(t, client.Options{MaxCalls: 1})).Batch()
+	batch.Create(unique(inGroup0), "smf", nil, client.Alias(unique(inGroup0)))
+	for range 20 {
+		batch.Delete(unique(inGroup0), 1)
 	}
-	for _, w := range batch.Send(t.Context()) {
-		if w.Err != nil {
+	for i, w := range batch.Send(t.Context()) {
+		if errors.Is(w.Err, client.ErrOverloaded) || i == 0 && w.Err != nil {
 			t.Fatalf("got %+v", w)
 		}
 	}

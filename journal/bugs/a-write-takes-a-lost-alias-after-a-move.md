@@ -10,6 +10,6 @@
 
 **What failed.** At first it asked the alias's group. A tester of the fix (a model) showed that a write which had reserved ahead then failed while that group was down. It now asks its key's group. And a batch's question took room beside its lanes, so with `MaxCalls` at 4 one refusal failed all 300 writes. It now goes in the lane, and a step that many writes share tries again for room.
 
-**Cost.** Once a second, the writes that take aliases wait for one more exchange with their own group. During a resize they also wait for a fetch of the map. That was not measured.
+**Cost.** Once a second, the writes that take aliases wait for one more exchange with their own group. During a resize they also wait for a fetch of the map. That was not measured. The probe of a silent group still takes room beside a batch's lanes.
 
 **Test.** `TestALookupReportsTheLossOfASessionThatHadMoved`, `TestAWriteThatHasReservedAheadGetsItsMapFromItsOwnGroup`, `TestALoneBatchWithAliasesDoesNotOverloadItsClient`.
