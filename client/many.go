@@ -169,7 +169,8 @@ func (s *sending) checkMap(ctx context.Context, key string) (err error) {
 		agrees = c.compareAnchors(began, fieldsOf(reply, &err))
 		close(answered)
 	})
-	if <-answered; agrees || err != nil {
+	<-answered
+	if agrees || err != nil {
 		return err
 	}
 	return c.checkMap(ctx, key, true)
