@@ -6,11 +6,14 @@
 
 **Cause.** A move is made again by founding its source first. In a cycle one group went first anyway, started its hash slot empty, and so confirmed the parcel unread.
 
-**Fix.** That group freezes the empty hash slot for the one with the sessions. This is then founded two epochs on, with its copy frozen for the way back. Every state in between is one that ordinary moves reach, so voters need nothing new.
+**Fix.** That group freezes the empty hash slot for the one with the sessions. This is then founded with its copy frozen for the way back. The hash slot has one owner throughout, and voters need nothing new.
 
 **Not chosen.** Founding the first group without the hash slot. If the other then restarts on better disks, nobody owns it.
 
-**Cost.** If the command is stopped between the two foundings, those sessions are lost as before, and the empty hash slot stays with the other group. The plan says so. No model covers this.
+**What failed.** At first a command that ended between the two foundings lost those sessions as before. An independent tester of the fixes (a model) showed that one voter's restart was enough.
+Now the empty parcel skips an epoch, by which the next plan knows it. The tester's idea, a parcel with no lineage, would also match a hash slot that had been served empty.
 
-**Test.** `TestARollbackAcrossAnExchangeOfHashSlotsKeepsBothSidesSessions`, `TestAHashSlotHasOneOwnerThoughItsRoundTripIsCutShort`, and on real processes `TestOneRecoveryKeepsTheSessionsOfHashSlotsThatMovedInACircle`.
+**What remains.** That plan needs the first group to serve, and the other's records to show its epoch. Otherwise the empty hash slot stays with the other group. No model covers this.
+
+**Test.** `TestARollbackAcrossAnExchangeOfHashSlotsKeepsBothSidesSessions`, `TestAHashSlotHasOneOwnerThoughItsRoundTripIsCutShort`, `TestTheNextPlanFinishesAnInterruptedRoundTrip`, and on real processes `TestOneRecoveryKeepsTheSessionsOfHashSlotsThatMovedInACircle`.
 Three real groups were also rolled back 21 times across two to six random moves. Four plans had round trips, and no key was lost.

@@ -10,6 +10,8 @@
 The earlier attempt was dropped because two groups might send one epoch. So a plan sends an older copy only if it has read the log of every stopped group that can have a later one, and no group sends what a record shows as frozen already.
 Two commands that planned from different disks can still make two senders. The target then installs either parcel, and confirms both.
 
+**What failed.** A stopped group whose records vouch for its log is never read, and at first counted as unheard. An independent tester of the fixes (a model) lost the only copy that way: `TestAStoppedGroupWithSoundDisksCostsNoOlderCopy`.
+
 **Cost.** A plan for one group reads more logs. The grant has a new field, which only voters of level 6 are sent. `spec/ownership.pml` models only the redo of a last move.
 
 **What remains.**

@@ -354,11 +354,35 @@ func TestOpenBugNoMoveIsMadeAgainToAGroupThatIsBeingRetired(t *testing.T) {
 	})
 }
 
-func TestOpenBugAnInterruptedRoundTripSetsItsSessionsAside(t *testing.T) {
-	showsNeedlessLoss(t, 2, 1, func(f *Fleet) {
-		rollBackAnExchange(f, func() {})
+func TestTheNextPlanFinishesAnInterruptedRoundTrip(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		alsoKept := rollBackAnExchange(f, func() {})
 		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
 		awaitPart(f, plan, plan.Stages[0][0])
 		f.Recover(f.Groups[1])
+		servedBy(f, 0)
+		kept()
+		alsoKept()
+	})
+}
+
+func TestAStoppedGroupWithSoundDisksCostsNoOlderCopy(t *testing.T) {
+	ownersScenario(t, 3, func(f *Fleet, kept func()) {
+		first, last := f.BackUp(), f.Groups[2].BackUp()
+		moveTo(f, 1)
+		moveTo(f, 2)
+		f.Run(5 * second)
+		between := f.Groups[1].BackUp()
+		clear(between[2:])
+		for group, disks := range [][roster.Slots]*Directory{first, between, last} {
+			f.Destroy(f.Groups[group], disks)
+		}
+		for _, w := range f.Groups {
+			staysLatched(w)
+		}
+		f.Require("the records vouch for the second group's log", examineAll(f).Found[1].Log == nil)
+		recoverAllLosingNoHashSlot(f)
+		servedBy(f, 2)
+		kept()
 	})
 }

@@ -104,7 +104,7 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 		}
 	}
 	for _, m := range g.Lent {
-		p.Printf("  %s the move of %v is empty, and that group sends them back with its sessions. If this command is stopped in between, it keeps them, empty.\n", p.Alarm("Round trip:"), m)
+		p.Printf("  %s the move of %v is empty, and that group sends them back with its sessions. If this command ends in between, plan again.\n", p.Alarm("Round trip:"), m)
 	}
 	if g.AwaitsParcel() {
 		p.Printf("  %s it gets the hash slots of a move that its log lacks as their source's log has them, without any later write.\n", p.Alarm("Moved again:"))

@@ -25,7 +25,9 @@ type copies struct {
 func (p *Plan) findCopies() copies {
 	c, none := p.Census, keyspace.Even(1)
 	found := copies{best: none, unread: none, sent: none}
+	isSound := map[int]bool{} // such a group has just what its records show
 	for _, f := range slices.Concat(p.Found, p.Others) {
+		isSound[f.Group.Number] = f.Err == nil && f.Survey.Records != nil && f.Survey.Records.Vouch()
 		if f.Log != nil {
 			claims := f.Log.Ownership(c.FirstGroups).Claims()
 			for i := range claims {
@@ -35,7 +37,7 @@ func (p *Plan) findCopies() copies {
 		}
 	}
 	for _, g := range p.Fleet {
-		if o := c.Of(g.Number); o != nil && !g.Health.Serving() && !p.hasRead(g.Number) && !c.Groups[g.Number].Closed {
+		if o := c.Of(g.Number); o != nil && !g.Health.Serving() && !p.hasRead(g.Number) && !isSound[g.Number] && !c.Groups[g.Number].Closed {
 			found.unread = found.unread.With(o.Map.Moved()...)
 		}
 	}

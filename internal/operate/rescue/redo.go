@@ -30,6 +30,7 @@ func (p *Plan) redoMoves() {
 	}
 	for _, g := range p.Feasible() {
 		p.sendAgain(g)
+		p.resumeRoundTrips(g)
 	}
 	for pending := p.Feasible(); len(pending) > 0; {
 		stage := slices.DeleteFunc(slices.Clone(pending), func(target *GroupPlan) bool {
