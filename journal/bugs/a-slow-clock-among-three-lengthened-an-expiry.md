@@ -11,6 +11,7 @@ The refusal takes the path of a bad ID, so a pipeline keeps its order, a transac
 
 **What failed.** A tester of the fix (a model) made the leader the slow one, beside two voters that had been dead for 30 s. Their old readings count as no later than its own, so it had no doubt.
 It now also compares the fresh readings alone (`TestASlowClockBesideTwoVotersThatHaveLongBeenDeadPutsTheDateInDoubt`).
+It takes them as they were given, since the same happened in the round trip after a leader's clock was set back (`TestAVoterWhoseClockHasJustBeenSetBackDoubtsItsDate`).
 
 **Not chosen.** Storing the date in place of a TTL. Every command that reads or changes a TTL would need a second form, and a key whose date had passed would still be readable meanwhile.
 

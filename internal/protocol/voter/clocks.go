@@ -51,9 +51,18 @@ func (e *env) ExpiryDate() time.Time { return time.Unix(0, int64(e.expiryDate())
 // DoubtsExpiryDate reports whether half of the clocks that it has heard, ever or lately, are well ahead of that date.
 // Either they are fast or the rest are slow, and only the silent slots could tell which.
 func (e *env) DoubtsExpiryDate() bool {
-	_, _, ofAll := e.dates(true)
-	_, _, ofFresh := e.dates(false)
-	return max(ofAll, ofFresh)-e.expiryDate() > writeid.MaxLead
+	_, _, upper := e.dates(true)
+	fresh := append(make([]time.Duration, 0, roster.Slots), e.ownDate())
+	for _, r := range e.clocks.readings {
+		if e.clock.Now < r.expires { // even if this machine's clock has been set back since
+			fresh = append(fresh, e.clock.Now+r.earliest)
+		}
+	}
+	slices.Sort(fresh)
+	if len(fresh) >= roster.Quorum {
+		upper = max(upper, fresh[len(fresh)/2])
+	}
+	return upper-e.expiryDate() > writeid.MaxLead
 }
 
 func (e *env) date() time.Duration {

@@ -24,3 +24,15 @@ func TestAVoterWithAFastClockEndsNoSessionEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterWhoseClockHasJustBeenSetBackDoubtsItsDate(t *testing.T) {
+	const right = 1000 * time.Hour
+	before := reading{right, right, right, time.Second}
+	for step, want := range map[time.Duration]bool{-time.Hour: true, -time.Second: false, time.Hour: false} {
+		e := &env{clock: &timers.Clock{}, clocks: clocks{readings: [...]reading{{}, before, before, before, before}}}
+		e.cfg.Wall = func() time.Time { return time.Unix(0, int64(right+step)) }
+		if got := e.DoubtsExpiryDate(); got != want {
+			t.Errorf("after a step of %v, its doubt is %v", step, got)
+		}
+	}
+}
