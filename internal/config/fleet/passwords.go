@@ -45,17 +45,23 @@ func parsePasswords(text []byte) (passwords []string, _ error) {
 var generated = regexp.MustCompile(`^[A-Z2-7]{26}$`)
 
 // passwordsAmong is for a file that an earlier release may have rewritten with one word a line, so that nothing shows where a comment ends.
+// It returns none if it cannot tell, as when a comment may hold a former password.
 func passwordsAmong(words []string) (passwords []string) {
 	plain := slices.IndexFunc(words, beginsComment)
 	if plain < 0 {
 		plain = len(words)
 	}
-	for i, word := range words {
-		if i < plain && plain <= 2 || generated.MatchString(word) {
-			passwords = append(passwords, word)
-		}
+	if plain <= 2 {
+		passwords, words = words[:plain], words[plain:]
 	}
-	return passwords
+	i := slices.IndexFunc(words, generated.MatchString)
+	switch {
+	case i < 0:
+		return passwords
+	case len(passwords) == 0 && (i == 0 || i == len(words)-1) && !slices.ContainsFunc(words[i+1:], generated.MatchString):
+		return words[i : i+1]
+	}
+	return nil
 }
 
 func beginsComment(word string) bool { return strings.HasPrefix(word, "#") }

@@ -35,9 +35,10 @@ func TestAnEarlierReleasesCommentsNeitherStopAVoterNorLogIn(t *testing.T) {
 }
 
 func TestACommentThatWasRewrittenWordByWordGivesNoPassword(t *testing.T) {
-	made := strings.Repeat("A7", 13)
+	made, former := strings.Repeat("A7", 13), strings.Repeat("B7", 13)
 	for words, want := range map[string]string{
 		made + " # rotated in March": made, "# the fleet's " + made: made, made + " ask the desk": made,
+		made + " # was " + former: "", "# was " + former + " " + made: "", "# was " + former + " chosen": "", "chosen # " + former: "",
 		"chosen # in March": "chosen", "#note chosen": "chosen", "chosen next": "chosen next", "# the fleet's chosen": "",
 	} {
 		got, err := parsePasswords([]byte(strings.ReplaceAll(words+" ", " ", "\n")))
