@@ -52,17 +52,22 @@ func (e *env) ExpiryDate() time.Time { return time.Unix(0, int64(e.expiryDate())
 // Either they are fast or the rest are slow, and only the silent slots could tell which.
 func (e *env) DoubtsExpiryDate() bool {
 	_, _, upper := e.dates(true)
-	fresh := append(make([]time.Duration, 0, roster.Slots), e.ownDate())
+	if fresh := e.freshDates(make([]time.Duration, 0, roster.Slots)); len(fresh) >= roster.Quorum {
+		upper = max(upper, fresh[len(fresh)/2])
+	}
+	return upper-e.expiryDate() > writeid.MaxLead
+}
+
+// freshDates fills a buffer with this machine's date and those of the readings that have not expired, in order.
+func (e *env) freshDates(buf []time.Duration) []time.Duration {
+	fresh := append(buf, e.ownDate())
 	for _, r := range e.clocks.readings {
 		if e.clock.Now < r.expires { // even if this machine's clock has been set back since
 			fresh = append(fresh, e.clock.Now+r.earliest)
 		}
 	}
 	slices.Sort(fresh)
-	if len(fresh) >= roster.Quorum {
-		upper = max(upper, fresh[len(fresh)/2])
-	}
-	return upper-e.expiryDate() > writeid.MaxLead
+	return fresh
 }
 
 func (e *env) date() time.Duration {
@@ -73,7 +78,10 @@ func (e *env) date() time.Duration {
 // expiryDate is one that three clocks have reached, so it can be late, and never early.
 func (e *env) expiryDate() time.Duration {
 	date, _, _ := e.dates(true)
-	return min(date, e.date()) // or the last readings of dead voters could outvote the living for ever
+	if len(e.freshDates(make([]time.Duration, 0, roster.Slots))) == roster.Quorum {
+		return min(date, e.date()) // or the last readings of two dead voters could outvote the living for ever
+	}
+	return date
 }
 
 // dates returns this machine's date, after the nearest to it that the group's could be. Half of the clocks have reached upper.

@@ -36,3 +36,13 @@ func TestAVoterWhoseClockHasJustBeenSetBackDoubtsItsDate(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoSlowClocksBesideOneDeadVoterDelayNoExpiry(t *testing.T) {
+	const now, slow, right = time.Hour, 999 * time.Hour, 1000 * time.Hour
+	behind, fresh, stale := reading{slow, slow, right, 2 * now}, reading{right, right, right, 2 * now}, reading{right, right, right, 1}
+	e := &env{clock: &timers.Clock{Now: now}, clocks: clocks{readings: [...]reading{{}, behind, behind, fresh, stale}}}
+	e.cfg.Wall = func() time.Time { return time.Unix(0, int64(right+now)) }
+	if lag := right + now - e.expiryDate(); lag != 0 || e.DoubtsExpiryDate() {
+		t.Errorf("the date is behind by %v, or in doubt", lag)
+	}
+}
