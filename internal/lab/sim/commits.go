@@ -141,6 +141,7 @@ func (r *referee) commit(p *Process, e voter.Event) {
 func (r *referee) checkAppend(p *Process, m *pb.Message) {
 	for _, e := range m.GetEntries() {
 		if e.GetType() == pb.EntryNormal {
+			r.appended[storage.EntryID{Term: e.GetTerm(), Index: e.GetIndex()}] = e.GetData()
 			continue
 		}
 		for i := m.GetCommit() + 1; i < min(e.GetIndex(), uint64(len(r.history))); i++ {

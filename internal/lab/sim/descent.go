@@ -41,6 +41,9 @@ func (r *referee) writeOff(p *Process, f roster.Founding, planned storage.EntryI
 			delete(r.shown, era)
 		}
 	}
+	for index := planned.Index + 1; index <= from.Index; index++ {
+		r.adopted[index] = true
+	}
 	r.world.expectLoss()
 	r.writtenOff = max(r.writtenOff, f.Era)
 }
@@ -80,11 +83,21 @@ func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
 		}
 		if !c.Answered || c.group != r.world || !r.gaveUp(r.roster.Founding().Name(), c.at) {
 			kept = append(kept, c)
-		} else if c.Op.Kind.Writes() && c.Status == session.OK && slices.ContainsFunc(r.history, holdsIt) {
+		} else if c.Op.Kind.Writes() && c.Status == session.OK && (slices.ContainsFunc(r.history, holdsIt) || r.mayHaveAdopted(c.Op.ID)) {
 			kept = append(kept, &Call{Op: c.Op, began: c.began, toldFence: c.Fence})
 		}
 	}
 	return kept
+}
+
+// mayHaveAdopted reports whether a write was once sent at an index that a founder has filled from the records' tails, which are encrypted.
+func (r *referee) mayHaveAdopted(id []byte) bool {
+	for at, data := range r.appended {
+		if r.adopted[at.Index] && bytes.Contains(data, id) {
+			return true
+		}
+	}
+	return false
 }
 
 // inherits reports whether the log on which an era was founded has an entry.
