@@ -42,7 +42,7 @@ func TestMain(m *testing.M) {
 		stop := func() {}
 		defer func() { stop() }()
 		calmFleet = sync.OnceValue(func() (f *rig.Fleet) {
-			f, stop = rigtest.ForExamples(rig.Options{Groups: 2, Settings: rigtest.Calm})
+			f, stop = rigtest.ForExamples(rig.Options{Groups: 2})
 			return f
 		})
 		defer reportConformance(os.Stdout)

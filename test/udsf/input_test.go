@@ -64,7 +64,7 @@ func TestAWriteWhoseTimePassesDuringItsBodyIsNotMade(t *testing.T) {
 
 func TestARefusedKeyIsNotLogged(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Settings: rigtest.Calm})
+	f := rigtest.New(t, rig.Options{})
 	f.Boot()
 	password := filepath.Join(t.TempDir(), "password")
 	must(t, os.WriteFile(password, []byte(f.MustRun("user", "add", "udsf", "--role", "write", "--prefix", "udsf:")), 0o600))

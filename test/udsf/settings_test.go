@@ -67,7 +67,7 @@ func TestTheFeedOfChangesOutlastsTheGroupOfTheSettings(t *testing.T) {
 // The gateway has made the storage anew when an earlier one is restored. Its regular reading of the settings is held up.
 func TestNoWriteGoesByTheSettingsFromBeforeARestore(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Settings: rigtest.Calm})
+	f := rigtest.New(t, rig.Options{})
 	f.Boot()
 	backup := filepath.Join(f.EmptyDir(), "backup")
 	first := newGateway(t, f, "--lookup-tags", "imsi")
@@ -124,7 +124,7 @@ func TestAGatewayAdoptsTheLanesOfRestoredSettings(t *testing.T) {
 
 func TestAKeyedWriteIsRefusedIfTheFleetWouldForgetItsKey(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{SuspectAfterMS: rigtest.Calm.SuspectAfterMS, IDWindowSeconds: 119}})
+	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{IDWindowSeconds: 119}})
 	f.Boot()
 	g := newGateway(t, f)
 	says(t, g.must(500, "PUT records/1", mixed("{}"), requestInfo, "idempotency-key=1"), "id_window_seconds")
