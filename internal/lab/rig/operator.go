@@ -119,19 +119,13 @@ func (f *Fleet) Confirm(group int, plan string) error {
 // Lapsed matches what a recover says if it has done nothing, because some voter or witness was slow to answer one of its surveys.
 var Lapsed = regexp.MustCompile(`the evidence is not what was confirmed|if a disk is slow, run this again|this command see different records`)
 
-// Recover confirms whatever plan is offered. If that has Lapsed, it asks for another.
-func (f *Fleet) Recover(group int) (err error) {
-	for range 3 {
-		var plan string
-		plan, err = f.Plan(group)
-		if err == nil {
-			err = f.Confirm(group, plan)
-		}
-		if err == nil || !Lapsed.MatchString(err.Error()) {
-			break
-		}
+// Recover confirms whatever plan is offered.
+func (f *Fleet) Recover(group int) error {
+	plan, err := f.Plan(group)
+	if err != nil {
+		return err
 	}
-	return err
+	return f.Confirm(group, plan)
 }
 
 // RepairAliases does what a recover leaves to do if another group is down. It waits until every group serves.
