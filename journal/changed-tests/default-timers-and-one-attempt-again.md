@@ -1,6 +1,6 @@
 # The default timers and the single attempt are back
 
-A test was made strict again only after 20 passes on four cores of a machine whose load average was 120 to 470, with its data on disk.
+A test was made strict again only after 20 passes on four cores of a machine whose load average was 70 to 470, with its data on disk.
 
 | what had been eased | what is strict again |
 |---|---|
