@@ -47,7 +47,7 @@ func noticeTo(host, serial, size int) outbox.Notice {
 	return outbox.Notice{Subject: "r", Subscriber: uri, URI: uri, Serial: int64(serial), Message: func() (http.Header, []byte) { return http.Header{}, make([]byte, size) }}
 }
 
-// Each listing of a lane is followed by a patch of its tick.
+// A page that does any work in a lane patches its tick.
 func TestAFullLaneIsNotListedForEachPage(t *testing.T) {
 	var listings atomic.Int64
 	o := newOutbox(t, client.Options{Hook: func(_ context.Context, c client.Command) func(client.Result) {
@@ -233,4 +233,24 @@ func TestOneChainMayUseAllOfItsHostsRoomAndNoMore(t *testing.T) {
 		must(t, o.Send(t.Context(), []outbox.Notice{n}))
 	}
 	is(t, []int64{o.lost.Load(), o.settled.Load()}, "[10 15]")
+}
+
+// A page has one short search, for its own chains. Any other lists the whole lane.
+func TestALaneThatHasRoomIsNotListedForEachPage(t *testing.T) {
+	var searches atomic.Int64
+	o := newOutbox(t, client.Options{Hook: func(_ context.Context, c client.Command) func(client.Result) {
+		if c.Name == "SESSION.FIND" {
+			searches.Add(1)
+		}
+		return nil
+	}}, func() error { return errors.New("down") })
+	const pages = 40
+	began := time.Now()
+	for i := range pages { // each comes twice
+		must(t, o.Send(t.Context(), []outbox.Notice{noticeTo(0, 1+i/2, 1)}))
+	}
+	if took := time.Since(began); searches.Load() < pages || searches.Load() > pages+2+int64(took/time.Second) {
+		t.Errorf("%d pages made %d searches in %v", pages, searches.Load(), took)
+	}
+	is(t, []int64{o.lost.Load(), o.settled.Load()}, "[0 20]")
 }

@@ -45,7 +45,6 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 			o.Lost(Loss{Full, host, count})
 		}
 	}()
-	// Listing a lane for each page that finds no room would slow the feed, and so cost the other hosts their notices.
 	if !slices.ContainsFunc(notices, func(n Notice) bool { return o.room.admits(digest(n.host())) }) {
 		for _, n := range notices {
 			dropped[n.host()]++
@@ -53,10 +52,7 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 		return nil
 	}
 
-	has, err := o.measure(ctx, lane)
-	if err == nil {
-		err = o.keepTicking(ctx, lane)
-	}
+	err := o.keepTicking(ctx, lane)
 	storeIsFull := errors.Is(err, client.ErrFull)
 	if err != nil && !storeIsFull {
 		return err
@@ -65,16 +61,16 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 	chains := map[string][]func() error{}
 	for _, n := range notices {
 		key, host := fmt.Sprintf("%s%s/%019d", o.noticesOf(lane), n.chain(), n.Serial), digest(n.host())
-		if has[key] {
-			continue
-		} else if storeIsFull || !o.room.admits(host) {
+		if storeIsFull || !o.room.admits(host) {
 			dropped[n.host()]++
 			continue
 		}
 		value := n.encode()
 		size := max(len(value), leastBytes)
-		o.room.take(lane, host, size)
-		options := []client.Option{client.TTL(Retention), client.Tag(chainTag, n.chain()), client.Tag(hostTag, host), client.Tag(sizeTag, strconv.Itoa(size))}
+		held := &claim{lane: lane, key: key, host: host, size: size}
+		o.room.take(held)
+		defer o.room.end(held, false)
+		options := []client.Option{client.IfAbsent(), client.TTL(Retention), client.Tag(chainTag, n.chain()), client.Tag(hostTag, host), client.Tag(sizeTag, strconv.Itoa(size))}
 		if strand := n.strand(); strand != "" {
 			options = append(options, client.Tag(strandTag, strand))
 		}
@@ -83,7 +79,10 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 				version, _, err := client.Bytes(o.Fleet).Put(ctx, key, value, options...)
 				return version, err
 			})
-			if errors.Is(err, client.ErrFull) {
+			o.room.end(held, err == nil)
+			if errors.Is(err, client.ErrExists) { // its event has come again
+				return nil
+			} else if errors.Is(err, client.ErrFull) {
 				o.Lost(Loss{Full, n.host(), 1})
 				return nil
 			} else if err == nil {

@@ -2,9 +2,13 @@ package outbox
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"example.com/muster/client"
 )
@@ -15,16 +19,24 @@ const laneBytes, leastBytes = 4 << 20, 2 << 10
 // A room is what a process knows of the parked notices' sizes. A host may take only as much as is still free.
 // Processes do not take turns, so each may overfill it by what it parks between two surveys.
 type room struct {
-	locks sync.Map // a *sync.Mutex for each lane, held while this process lists it or parks there
+	locks   sync.Map // a *sync.Mutex for each lane, held while this process parks there
+	surveys singleflight.Group
 
-	surveying sync.Mutex
-	surveyed  time.Time
+	mu       sync.Mutex
+	surveyed time.Time
+	size     int
+	byLane   map[string]map[string]int // and then by host
+	byHost   map[string]int
+	used     int
+	claims   map[string][]*claim // by lane: those that its last listing may have missed
+}
 
-	mu     sync.Mutex
-	size   int
-	byLane map[string]map[string]int // and then by host
-	byHost map[string]int
-	used   int
+// A claim is the room of a notice that this process is parking, or has lately.
+type claim struct {
+	lane, key, host string
+	size            int
+	listed          bool      // so it counts as part of the listing
+	ended           time.Time // zero while it is being written
 }
 
 func (r *room) lockOf(lane string) *sync.Mutex {
@@ -38,10 +50,32 @@ func (r *room) admits(host string) bool {
 	return r.byHost[host] < r.size-r.used
 }
 
-// take needs a lane that has been measured.
-func (r *room) take(lane, host string, size int) {
+func (r *room) take(c *claim) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.claims[c.lane] = append(r.claims[c.lane], c)
+	r.addTo(c.lane, c.host, c.size)
+}
+
+// end follows a claim's write, or the decision to make none. Only its first call counts.
+func (r *room) end(c *claim, stored bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !c.ended.IsZero() {
+		return
+	}
+	c.ended = time.Now()
+	if !stored && !c.listed {
+		r.addTo(c.lane, c.host, -c.size)
+		c.size = 0
+	}
+}
+
+// addTo needs r.mu.
+func (r *room) addTo(lane, host string, size int) {
+	if r.byLane[lane] == nil {
+		r.byLane[lane] = map[string]int{}
+	}
 	r.byLane[lane][host] += size
 	r.add(host, size)
 }
@@ -59,9 +93,23 @@ func (r *room) add(host string, size int) {
 // charge leaves out what several processes have let a host take beyond its half, for which the other hosts must not pay.
 func (r *room) charge(host string) int { return min(r.byHost[host], r.size/2) }
 
-func (r *room) setLane(lane string, byHost map[string]int) {
+// setLane takes a listing that began at some time.
+func (r *room) setLane(lane string, parked []client.Info, began time.Time) {
+	byHost, keys := map[string]int{}, map[string]bool{}
+	for _, info := range parked {
+		size, _ := strconv.Atoi(info.Tags[sizeTag])
+		byHost[info.Tags[hostTag]] += size
+		keys[info.Key] = true
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.claims[lane] = slices.DeleteFunc(r.claims[lane], func(c *claim) bool { return !c.ended.IsZero() && c.ended.Before(began) })
+	for _, c := range r.claims[lane] {
+		c.listed = keys[c.key]
+		if !c.listed {
+			byHost[c.host] += c.size
+		}
+	}
 	for host, size := range r.byLane[lane] {
 		r.add(host, -size)
 	}
@@ -71,63 +119,66 @@ func (r *room) setLane(lane string, byHost map[string]int) {
 	r.byLane[lane] = byHost
 }
 
-func (r *room) resize(size int) {
+// resize returns the lanes that are known, of which a restore may have left fewer in use.
+func (r *room) resize(size int) (lanes []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byLane == nil {
-		r.byLane, r.byHost = map[string]map[string]int{}, map[string]int{}
+		r.byLane, r.byHost, r.claims = map[string]map[string]int{}, map[string]int{}, map[string][]*claim{}
 	}
 	r.size, r.used = size, 0
 	for host := range r.byHost {
 		r.used += r.charge(host)
 	}
+	return slices.Collect(maps.Keys(r.byLane))
 }
 
-// measure lists a lane, whose lock must be held. It returns the keys of its notices.
-func (o *Outbox) measure(ctx context.Context, lane string) (map[string]bool, error) {
-	parked, err := o.find(ctx, lane, client.Condition{}, 0)
-	if err != nil {
-		return nil, err
-	}
-	byHost, keys := map[string]int{}, map[string]bool{}
-	for _, info := range parked {
-		size, _ := strconv.Atoi(info.Tags[sizeTag])
-		byHost[info.Tags[hostTag]] += size
-		keys[info.Key] = true
-	}
-	o.room.setLane(lane, byHost)
-	return keys, nil
-}
+// surveyLife is for how long a page of events goes by a survey. Listing a long lane takes so long
+// that a feed which waited for it each time would fall behind, and cost the other hosts their notices.
+const surveyLife = 3 * retryEvery
 
-// survey measures every lane, unless that has been done since their last retries.
-func (o *Outbox) survey(ctx context.Context) error {
+// knowRoom begins a survey if the lanes have been retried since the last. It waits only if that one is out of date.
+func (o *Outbox) knowRoom(ctx context.Context) error {
 	r := &o.room
-	r.surveying.Lock()
-	defer r.surveying.Unlock()
-	if time.Since(r.surveyed) < retryEvery {
+	r.mu.Lock()
+	age := time.Since(r.surveyed)
+	r.mu.Unlock()
+	if age < retryEvery {
 		return nil
 	}
-	lanes := map[string]bool{}
+	done := r.surveys.DoChan("", func() (any, error) {
+		o.survey(context.WithoutCancel(ctx))
+		return nil, nil
+	})
+	if age > surveyLife {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// survey lists every lane. One whose group is down keeps its last size.
+func (o *Outbox) survey(ctx context.Context) {
+	r, lanes := &o.room, map[string]bool{}
 	for number := range o.Lanes() {
 		lanes[o.lane(number)] = true
 	}
-	r.resize(len(lanes) * laneBytes)
-	for lane := range r.locks.Range { // a restore may have left fewer
-		lanes[lane.(string)] = true
+	for _, lane := range r.resize(len(lanes) * laneBytes) {
+		lanes[lane] = true
 	}
-	err := each(lanes, chainsAtOnce, func(lane string, _ bool) error {
-		lock := r.lockOf(lane)
-		if !lock.TryLock() { // a park is measuring it, or waits for its group
-			return nil
-		}
-		defer lock.Unlock()
-		listing, cancel := context.WithTimeout(ctx, sendTime)
+	_ = each(lanes, chainsAtOnce, func(lane string, _ bool) error {
+		ctx, cancel := context.WithTimeout(ctx, sendTime)
 		defer cancel()
-		_, _ = o.measure(listing, lane) // a lane whose group is down keeps its last size, and must not stop the others
-		return ctx.Err()
+		began := time.Now()
+		parked, err := o.find(ctx, lane, client.Condition{}, 0)
+		if err == nil {
+			r.setLane(lane, parked, began)
+		}
+		return err
 	})
-	if err == nil {
-		r.surveyed = time.Now()
-	}
-	return err
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.surveyed = time.Now()
 }

@@ -84,7 +84,7 @@ func (o *Outbox) Send(ctx context.Context, notices []Notice) error {
 	if err != nil || len(p.undelivered) == 0 {
 		return err
 	}
-	if err := o.survey(ctx); err != nil {
+	if err := o.knowRoom(ctx); err != nil {
 		return err
 	}
 	return each(p.undelivered, chainsAtOnce, func(lane string, notices []Notice) error { return o.park(ctx, lane, notices) })
