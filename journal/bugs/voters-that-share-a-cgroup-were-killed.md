@@ -14,4 +14,6 @@
 
 **Cost.** Under a limit, one read of `memory.stat` in the background at most every 100 ms. Another program in the cgroup can now cause `OOM`.
 
-**Test.** `TestMemoryIsShortWhileOtherProcessesFillTheCgroup`. The run above writes 3 GB, so it is not in CI.
+The error at first advised raising `max_store_mib`, which cannot help there. It now names the shortage.
+
+**Test.** `TestAVoterShortOfMemoryDoesNotAdviseALargerStore`, `TestMemoryIsShortWhileOtherProcessesFillTheCgroup`. The run above writes 3 GB, so it is not in CI.

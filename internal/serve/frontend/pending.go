@@ -75,7 +75,7 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	case res.Status == session.NotPerformed && a.heavy:
 		giveUp("ERR " + tooHeavy)
 	case res.Status == session.NotPerformed:
-		giveUp(storeFull)
+		giveUp(s.whyNoRoom())
 	case p.Answered > 0 && !a.writes && len(*e.Buf)-p.Start+len(res.Value) > maxReply:
 		giveUp(resp.ReplyTooBig)
 	case a.readsFirst:

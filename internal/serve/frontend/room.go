@@ -7,6 +7,16 @@ import (
 
 const storeFull = resp.Failure("OOM this group is full: delete sessions, or raise max_store_mib in fleet.toml")
 
+const memoryShort = resp.Failure("OOM the leader or its cgroup is short of memory: delete sessions, or give it more memory")
+
+// whyNoRoom is the error for a write that has found no room.
+func (s *Service) whyNoRoom() resp.Failure {
+	if s.cfg.MemoryShort != nil && s.cfg.MemoryShort() {
+		return memoryShort
+	}
+	return storeFull
+}
+
 // maxBytes returns the size of store at which writes that grow it get OOM.
 func (s *Service) maxBytes() int64 {
 	if s.cfg.GroupMaxBytes != nil {

@@ -150,3 +150,8 @@ func TestAUserWithManyConsumersLeavesPlacesForItsNeighbour(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterShortOfMemoryDoesNotAdviseALargerStore(t *testing.T) {
+	ask, _ := asker(t, Config{MaxBytes: 1 << 20, MemoryShort: func() bool { return true }})
+	ask("-OOM the leader or its cgroup is short of memory", "SET", "k", "v")
+}
