@@ -10,7 +10,7 @@
 
 **Not chosen.** A time limit would leave a consumer that stays away untold. The names themselves in the records would narrow the rest, but witnesses of `85a9e87a` could not parse such a note.
 
-**What failed.** It first covered restores too. A tester of the fix (a model) restored a backup to a new fleet, whose records had seen none of the old one's arrivals, and a consumer was not told of 30 lost events. So after a restore every new consumer is told again. That is [a limit](../../docs/limits.md#a-new-consumer-after-a-restore).
+**What failed.** It first covered restores too. A tester of the fix (a model) restored a backup to a new fleet, whose records had seen none of the old one's arrivals, and a consumer was not told of 30 lost events. So after a restore every new consumer is told again. That is [a limit](../../docs/limits.md#a-new-consumer-after-a-restore). A second reader (a model) found that its proof needs the disks and records to be lost, so a restore in place stays open.
 
 For a recovery, the records show how many arrivals the log lacks, so we tried telling only that many newcomers. A consumer that really was new came first, and the lost one then read `missed` at 0. That is worse, so it was undone. `TestOpenBugANewConsumerIsToldOfTheLossOfAnothersSubscription` has that order.
 

@@ -22,4 +22,4 @@ One reason for plans that timed out [is fixed](../bugs/a-manual-fleets-survey-wa
 | [Repeats after an election](checks-that-had-gone-red.md), and [second looks after a stall](found-by-injected-trouble.md) | Not tried. A starved leader is rightly deposed, and the answers that they excuse are documented |
 | [The drill without DNS](the-client-of-the-drill-without-dns.md) | go-redis fails in its own look-up, where no voter can help it |
 
-These changes have had no second reader.
+A second reader (a model) found each change stricter, by reading: only the setting or the retry is gone. What the second table lists is still **weaker** than it once was.

@@ -16,7 +16,7 @@ Like [those of open bugs](../../test/openbugs/doc.go), it exits 1 if something i
 | [upgrades](upgrades) | the upgrade from `85a9e87a`, and interrupted commands. They need that release's binary as `muster-85a9e87a`, beside `$MUSTER` or in the folder `$RELEASES` |
 
 Most are named for what went wrong, or was suspected to. [The journal](../bugs) says what became of each bug. One that is among [the known issues](../../docs/known-issues.md) or [the limits](../../docs/limits.md) still shows.
-Those with `check` or `random` in their names look for any broken promise. They and the recorder gave [the latest verdicts](../runs/verdicts.md).
+Some in `core` need `85a9e87a` too. Those with `check` or `random` in their names look for any broken promise. They and the recorder gave [the latest verdicts](../runs/verdicts.md).
 
 ## The recorder
 
