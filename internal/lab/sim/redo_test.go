@@ -386,3 +386,34 @@ func TestAStoppedGroupWithSoundDisksCostsNoOlderCopy(t *testing.T) {
 		kept()
 	})
 }
+
+func TestRoundTripsThatAreCutShortLeaveTrueDeeds(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		f := NewFleet(w, 3, 3)
+		f.FormAll()
+		var better [3][roster.Slots]*Directory
+		rollBackAcross(f, func() {
+			for source := range 3 {
+				for step := 1; step <= 2; step++ {
+					hashSlot := keyspace.Even(3).RangesOf(source)[0].First + step
+					f.Finish(f.Sign((source+step)%3, keyspace.Range{First: hashSlot, Last: hashSlot}))
+				}
+			}
+			f.Run(2 * second)
+			better[1], better[2] = f.Groups[1].BackUp(), f.Groups[2].BackUp()
+		})
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		awaitPart(f, plan, plan.Stages[0][0])
+		for group := 1; group <= 2; group++ {
+			f.Disaster(f.Groups[group], better[group])
+		}
+		f.Await("every parcel has arrived", func() bool { return len(f.awaitCensus().Frozen) == 0 })
+		routed := keyspace.Even(3)
+		for group := range f.Groups {
+			if deed := leaderOf(f, group).voter.Sessions().Ownership().Deed; deed != nil {
+				routed = routed.With(deed.HashSlots...)
+			}
+		}
+		f.Require("the deeds show the owners and epochs that serve", slices.Equal(routed.Ranges(), f.awaitCensus().Map.Ranges()))
+	})
+}

@@ -65,7 +65,7 @@ func (p *Plan) resumeRoundTrips(g *GroupPlan) {
 // sendBack plans steps 2 and 3.
 func (p *Plan) sendBack(source *GroupPlan, owner int, lent []keyspace.Range) {
 	p.keepFor(source, owner, lent)
-	p.owners = p.owners.With(p.freezeLater(source, owner, lent, 1)...)
+	p.freezeLater(source, owner, lent, 1)
 }
 
 // freezeLater has a group founded with some hash slots frozen for another, so many epochs on. It returns them as they are then.

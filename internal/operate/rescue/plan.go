@@ -36,7 +36,6 @@ type Plan struct {
 
 	operator Operator
 	copies   copies
-	owners   keyspace.Map // once every parcel has arrived
 }
 
 // A GroupPlan is the part of one group or witness.

@@ -75,7 +75,8 @@ func (r *Recovery) complete(o *orders.Order, now time.Time) {
 	o.Grant = p.operator.grant(p.Census, o.Group, g.holdings)
 	o.Grant.Overrules, o.Grant.Carried = len(g.Deleted)+len(g.Carried) > 0 || g.takesBack(), g.Carried
 	if admin.LowestLevel([]*admin.Group{g.Group}) >= session.RedoLevel {
-		o.Grant.AddDeeds(p.Census.Fleet, o.Group, p.owners, p.operator.Key)
+		// A deed cannot be withdrawn, so it names no epoch that another part of the plan has yet to make.
+		o.Grant.AddDeeds(p.Census.Fleet, o.Group, p.Census.Map, p.operator.Key)
 	}
 	if g.sendsAgain || g.AwaitsParcel() {
 		o.Grant.InPlaceOf = p.Census.Groups[o.Group].Holdings

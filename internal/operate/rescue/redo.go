@@ -23,7 +23,7 @@ import (
 // redoMoves changes the plan accordingly, and puts each source in an earlier stage than its targets.
 func (p *Plan) redoMoves() {
 	if p.Census != nil {
-		p.copies, p.owners = p.findCopies(), p.Census.Map
+		p.copies = p.findCopies()
 	}
 	for _, g := range p.Feasible() {
 		g.Obstacle = p.checkSources(g)
