@@ -4,7 +4,7 @@
 
 **How it showed.** Three groups exchanged hash slots, and went back. `recover --all` was killed after the first founding, and the other two restarted on their latest disks. All served, but a route was wrong, and `recover --aliases` stalled even after `move --finish`.
 
-**Cause.** Each parcel's deed was signed for the map as it would be at the end of the plan. So the first group's deeds lacked the hash slots that it lent, which `move --finish` mends. One also named the last epoch of a round trip between the other two, which never began. Routes keep the highest epoch, so that group's anchor stayed stale, and the repair could not list its sessions.
+**Cause.** Each parcel's deed was signed for the map as it would be at the end of the plan. So the first group's deeds lacked the hash slots that it lent, which `move --finish` mends. One also named the last epoch of a round trip between the other two, which never began. Routes keep the highest epoch, so that group's anchor stayed stale, and the repair could not list its sessions. A second reader (a model) found that `move --finish`, and then a restart of all data voters, cleared it.
 
 **Fix.** A deed has only what the census shows, and what its own founding does.
 
