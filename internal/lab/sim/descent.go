@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -23,6 +25,11 @@ func (r *referee) checkInheritance(p *Process, founded *roster.Roster) {
 	f := founded.Founding()
 	r.descent[f.ID] = ancestry{f, founded.Previous().ID}
 	r.foundedAt[f.Era] = r.nextMoment()
+	if log := p.look().Log; log != nil {
+		for index := log.Last.Index + 1; index < f.Index; index++ {
+			r.adopted[index] = true
+		}
+	}
 	if planned, lossy := r.lossy[f.Era]; lossy {
 		r.writeOff(p, f, planned)
 	}
@@ -40,9 +47,6 @@ func (r *referee) writeOff(p *Process, f roster.Founding, planned storage.EntryI
 		if era < f.Era && !r.inherits(f.ID, r.shown[era]) {
 			delete(r.shown, era)
 		}
-	}
-	for index := planned.Index + 1; index <= from.Index; index++ {
-		r.adopted[index] = true
 	}
 	r.world.expectLoss()
 	r.writtenOff = max(r.writtenOff, f.Era)
@@ -81,9 +85,13 @@ func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
 		holdsIt := func(e committed) bool {
 			return bytes.Contains(e.data, c.Op.ID) || bytes.Contains(e.inherited.GetData(), c.Op.ID)
 		}
+		inFoundersLog := func() bool { // which may have entries that a later leader had overwritten
+			entries := slices.Collect(maps.Values(r.inheritances[r.roster.Era]))
+			return slices.ContainsFunc(entries, func(e *pb.Entry) bool { return bytes.Contains(e.GetData(), c.Op.ID) })
+		}
 		if !c.Answered || c.group != r.world || !r.gaveUp(r.roster.Founding().Name(), c.at) {
 			kept = append(kept, c)
-		} else if c.Op.Kind.Writes() && c.Status == session.OK && (slices.ContainsFunc(r.history, holdsIt) || r.mayHaveAdopted(c.Op.ID)) {
+		} else if c.Op.Kind.Writes() && c.Status == session.OK && (slices.ContainsFunc(r.history, holdsIt) || inFoundersLog() || r.mayHaveAdopted(c.Op.ID)) {
 			kept = append(kept, &Call{Op: c.Op, began: c.began, toldFence: c.Fence})
 		}
 	}
