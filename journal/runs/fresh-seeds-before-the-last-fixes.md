@@ -28,3 +28,6 @@ None of the five lost a write that no plan had listed. A model diagnosed each fr
 
 The audit's 13 fleets that go beyond the limits also ran once at `5aaa3e3a`. Each had 7,200 to 8,700 operations judged with no excuse before its loss, and twelve had 1,100 to 2,500 after it.
 That new check wrongly expected events after all five disks had been wiped, with the consumer's subscription. It was mended, and that one fleet then broke no rule.
+
+The first 9,580 seeds of the last search, from 730000000, had five failures. Two were [the referee's](../changed-tests/a-write-that-came-back-from-a-tail.md), and two are [open bugs](../bugs/three-finds-of-the-last-search.md).
+In 730003725 of `TestRandomWithWitnesses`, the simulated operator named a live witness and live voters as dead, and two eras answered. That is [a stated limit](../../docs/limits.md#a-witness-wrongly-named-as-dead).

@@ -202,3 +202,19 @@ func TestABarredCopyWhoseFilesAreDeletedCountsAsEmpty(t *testing.T) {
 		seated(w, clone.Restart())
 	})
 }
+
+func TestOpenBugACopyWhoseRefusalARecoverGaveUpSaysOnlyThatItWaits(t *testing.T) {
+	showsOpenBug(t, "it is kept out, and names neither grounds nor a remedy", func(w *World) bool {
+		five := atRestWithWitnesses(w, 2)
+		backups := backUpAll(five)
+		twin := five[4].Twin(backups[4])
+		w.Await("the copy is refused", twin.Is(voter.Refused))
+		savePastTails(w, "lost")
+		kill(append(five, twin)...)
+		restartAllOn(five[:4], backups)
+		latched(w, five[0], "the witnesses have recorded")
+		recoverGroup(w, five[0])
+		restart(&twin)
+		return !w.Within(20*second, twin.keptOut) && twin.Is(voter.Waiting)()
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/tuning/timers"
 )
@@ -45,4 +46,13 @@ func TestTwoSlowClocksBesideOneDeadVoterDelayNoExpiry(t *testing.T) {
 	if lag := right + now - e.expiryDate(); lag != 0 || e.DoubtsExpiryDate() {
 		t.Errorf("the date is behind by %v, or in doubt", lag)
 	}
+}
+
+func TestOpenBugTwoSlowClocksAmongThreeLengthenAnExpiry(t *testing.T) {
+	const now, slow, right = time.Hour, 999 * time.Hour, 1000 * time.Hour
+	behind, fresh, stale := reading{slow, slow, slow, 2 * now}, reading{right, right, slow, 2 * now}, reading{right, right, slow, 1}
+	e := &env{clock: &timers.Clock{Now: now}, clocks: clocks{readings: [...]reading{{}, behind, fresh, stale, stale}}}
+	e.cfg.Wall = func() time.Time { return time.Unix(0, int64(slow+now)) }
+	lag := right + now - e.expiryDate()
+	openbug.Shows(t, lag > 0 && !e.DoubtsExpiryDate(), "the date is behind by %v, and is not in doubt", lag)
 }
