@@ -34,7 +34,7 @@ func (o *Op) translate(ctx context.Context, id string, err error) any {
 	if rotating.Load() {
 		rejected, login := errors.Is(err, client.ErrRejected), strings.Contains(fmt.Sprint(err), "WRONGPASS")
 		expect(p(78), !rejected || !login, "the password was good at most voters, but a call got %v", err)
-		late := recovering.Load() && errors.Is(err, client.ErrTooLate)
+		late := errors.Is(err, client.ErrTooLate) && predatesRecovery(id)
 		expect(p(94), !rejected || login || late, "a good call got %v", err)
 	}
 	for _, m := range []struct {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,15 @@ func birthOf(id string) float64 {
 	ms, err := strconv.ParseInt(date, 10, 64)
 	must(err)
 	return time.UnixMilli(ms).Sub(epoch).Seconds()
+}
+
+// recoveredAt is when the recover of sites returned, by the record's clock. It is infinite while that runs.
+var recoveredAt atomic.Value
+
+// predatesRecovery reports whether id was made before that recover returned. Such an ID may be too late for good.
+func predatesRecovery(id string) bool {
+	at, recovered := recoveredAt.Load().(float64)
+	return recovered && id != "" && birthOf(id) <= at
 }
 
 // idIn returns a command's ID, or "".

@@ -1,6 +1,12 @@
 package main
 
-import "testing"
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
+)
 
 func TestARefusalIsFinalUnlessAnOperatorSeatsThatProcess(t *testing.T) {
 	for _, c := range []struct {
@@ -41,5 +47,22 @@ func TestTooLateNeedsAnOldIDOrARecovery(t *testing.T) {
 		if v := judge(&Record{LateIDs: []LateID{id}, Orders: recovery}); v.broken[114] > 0 != broken {
 			t.Errorf("%+v: the breaches were %v", id, v.examples)
 		}
+	}
+}
+
+func TestOnlyAnIDFromBeforeARecoversReturnIsExcused(t *testing.T) {
+	t.Cleanup(func() { recoveredAt = atomic.Value{} })
+	born := func(at time.Duration) string { return fmt.Sprint(epoch.Add(at).UnixMilli(), "-1") }
+	early, late := born(43*time.Second), born(48*time.Second)
+	if predatesRecovery(early) {
+		t.Error("an ID was excused with no recover")
+	}
+	recoveredAt.Store(math.Inf(1))
+	if !predatesRecovery(late) || predatesRecovery("") {
+		t.Error("during a recover, just the calls with dated IDs must be excused")
+	}
+	recoveredAt.Store(47.5)
+	if !predatesRecovery(early) || predatesRecovery(late) {
+		t.Error("after a recover, just the IDs from before its return must be excused")
 	}
 }

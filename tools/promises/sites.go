@@ -2,15 +2,12 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"syscall"
 )
-
-// recovering is set from a recover until the groups serve. Calls that began before it are rightly refused as too late.
-var recovering atomic.Bool
 
 // zoneOf deals the hosts 10.9.0.1 to 10.9.0.9 out to three zones.
 func zoneOf(ip string) string { return fmt.Sprint("zone", (ip[len(ip)-1]-'1')%3) }
@@ -51,13 +48,13 @@ func sites(float64) {
 			each(machines, off)
 			each(rest, on)
 			if _, err := w.operate("site", "lose", zone); err != nil { // a witness has only three disks
-				recovering.Store(true)
+				recoveredAt.Store(math.Inf(1))
 				expect(p(146), await(patience, recoverAll), "recover did not mend the groups:%s", describe(homes))
+				recoveredAt.Store(now())
 			}
 		}
 		insist(p(145), "site", "lose", zone)
 		expectServed(146, "after site lose")
-		recovering.Store(false)
 		spare := rest[w.rng.IntN(len(rest))]
 		off(spare)
 		expectServed(145, "without a lost zone and one more host")
