@@ -8,4 +8,4 @@ It now also keeps such a write if a leader once sent it at an index that a lossy
 A second reader (a model) agreed that the old check was wrong, and found the new one slightly **weaker**. It matches an index, and not its term or era, so it would also excuse a write that came back from another entry at that index.
 It concerns only writes whose answers a confirmed plan gave up, and excuses no loss.
 
-Seeds 730002167 of `TestRandomMovesWithEvents` and 730008644 of `TestRandom` then failed too, and pass with a wider rule. In the first, an earlier founding had adopted the tail. The referee now counts the tails of every founding, and the entries of the founder's own log. That came after the second reading.
+Seeds 730002167 of `TestRandomMovesWithEvents` and 730008644 of `TestRandom` then failed too, and pass with a wider rule. In the first, an earlier founding had adopted the tail. The referee now counts the tails of every founding, and the entries of the founder's own log. The second reader found that **weaker** again, since the tails of lossless foundings now count too. It still concerns only writes whose answers a plan gave up.
