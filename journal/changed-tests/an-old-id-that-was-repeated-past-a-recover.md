@@ -10,4 +10,6 @@ It now goes by the ID's date, which must be before `recover` returned. Its fault
 | an ID from between that return and the end of `site lose` | allowed | a breach, since `recover` waits until new IDs are accepted |
 | a call with no dated ID, during the recovery | allowed | a breach |
 
-`TestOnlyAnIDFromBeforeARecoversReturnIsExcused` shows the rule. No second reader has checked this change.
+`TestOnlyAnIDFromBeforeARecoversReturnIsExcused` shows the rule.
+
+A second reader (a model) agreed, by reading, that the old check was wrong. The new one is more lenient only for the first row, and stricter for the others.
