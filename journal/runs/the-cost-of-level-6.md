@@ -14,3 +14,14 @@
 Any difference is within the spread of the runs. This measures all the fixes together, and covers neither the proxy, Nudsf nor a restart.
 
 Later fixes were compared in the same way, three times each, by the CPU time of the whole run: `a2d44064` took 191, 151 and 138 s, and `385c47fb` took 159, 148 and 140 s. That too is within the spread.
+
+The last fixes added a marker after each synced record of the log, and a check of the map before a write that takes an alias:
+
+| in the order of the runs | `385c47fb` | `1f03d86b` |
+|---|---|---|
+| write p50, ms | 7.0, 6.3, 7.6 | 6.9, 6.6, 7.9 |
+| write p99, ms | 15.6, 14.0, 22.0 | 19.6, 15.5, 24.3 |
+| the voters' CPU for a command, µs | 54, 47, 60 | 54, 50, 62 |
+| the client's, µs | 27, 28, 37 | 33, 30, 39 |
+
+The ranges overlap, but p99 and the client's CPU were higher in each of the three pairs. So they may cost about 2 ms at p99, and 2 µs a command.
