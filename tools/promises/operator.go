@@ -11,6 +11,10 @@ import (
 func (w *world) plan(group int) []string {
 	command := []string{"recover", "--group", strconv.Itoa(group), "--timeout", "20s"}
 	out, _ := w.operate(command...)
+	if strings.Contains(out, "--all` does") { // a move's source must come first
+		command = []string{"recover", "--all", "--timeout", "20s"}
+		out, _ = w.operate(command...)
+	}
 	if m := regexp.MustCompile(`--confirm (\w+)`).FindStringSubmatch(out); m != nil {
 		return slices.Concat(command, []string{"--confirm", m[1]})
 	}

@@ -55,10 +55,11 @@ func passwordsAmong(words []string) (passwords []string) {
 		passwords, words = words[:plain], words[plain:]
 	}
 	i := slices.IndexFunc(words, generated.MatchString)
+	endsHeading := i == len(words)-1 && i > 0 && !slices.ContainsFunc(words[1:], beginsComment)
 	switch {
 	case i < 0:
 		return passwords
-	case len(passwords) == 0 && (i == 0 || i == len(words)-1) && !slices.ContainsFunc(words[i+1:], generated.MatchString):
+	case len(passwords) == 0 && (i == 0 || endsHeading) && !slices.ContainsFunc(words[i+1:], generated.MatchString):
 		return words[i : i+1]
 	}
 	return nil

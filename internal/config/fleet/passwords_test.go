@@ -39,6 +39,7 @@ func TestACommentThatWasRewrittenWordByWordGivesNoPassword(t *testing.T) {
 	for words, want := range map[string]string{
 		made + " # rotated in March": made, "# the fleet's " + made: made, made + " ask the desk": made,
 		made + " # was " + former: "", "# was " + former + " " + made: "", "# was " + former + " chosen": "", "chosen # " + former: "",
+		"# production chosen # was " + former: "", "ask the desk chosen # was " + former: "",
 		"chosen # in March": "chosen", "#note chosen": "chosen", "chosen next": "chosen next", "# the fleet's chosen": "",
 	} {
 		got, err := parsePasswords([]byte(strings.ReplaceAll(words+" ", " ", "\n")))
