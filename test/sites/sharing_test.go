@@ -35,7 +35,7 @@ func TestWitnessesThatShareHostsUnaskedLatchWhenThreeOfThoseStartAgain(t *testin
 		three := s.Outside()[:3]
 		s.PowerOff(three...)
 		s.PowerOn(three...)
-		s.AwaitStatus("it shares its groups' hosts", "accepting the sharing ends this")
+		s.AwaitStatus("it shares its groups' hosts", "accepting the sharing may end this")
 		s.Await("a recovery would not keep the records", func() error {
 			out, _ := s.Run("recover", "--witness", "0")
 			return rig.Says(out, "Will be in doubt")

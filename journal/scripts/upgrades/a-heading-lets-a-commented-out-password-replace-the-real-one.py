@@ -9,6 +9,9 @@ former, own = open(path).read().strip(), "our-own-long-password-1234567890"
 open(path, "w").write(f"{own}\n" if CONTROL else f"# production\n{own}\n# was {former}\n")
 f.run("apply", check=True); f.wait()
 f.binary = MUSTER; f.install(MUSTER)
+code, out = f.show("upgrade", "--watch", "1s")
+if code and "leave only one password" in out:
+    open(path, "w").write(f"{own}\n"); f.run("apply", check=True)
 f.show("upgrade", "--watch", "1s", check=True); f.run("upgrade", "--finish", check=True)
 f.setting("witness_hosts = []"); f.run("apply", check=True); say("healthy:", f.healthy(10))
 def reads(word):
