@@ -17,9 +17,12 @@ const (
 	FloorLevel = 4
 	// FloorRelease names that build to an operator.
 	FloorRelease = "939c3e24"
+	// SeventhLevel is that of every change of format since release edbca18c, which has level 6. Each such
+	// change has a constant of its own, defined as this one, which stays true when NewestLevel rises.
+	SeventhLevel = 7
 	// NewestLevel is where a new fleet begins. An upgraded group reaches it only by logging
 	// something that needs it, and can then no longer go back to a build of FloorLevel.
-	NewestLevel = 6
+	NewestLevel = SeventhLevel
 )
 
 // Level returns the feature level that every voter needs before op may be logged. Up to FloorLevel it may understate that.
