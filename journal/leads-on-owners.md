@@ -1,7 +1,7 @@
 # Leads on owners and resizes
 <!-- topic: moves and backups -->
 
-Readers of the journal and a tester of resizes (all models) listed these as probably open. Those marked as run were tried on real processes, with [these](scripts/operator/leads-on-resizes.py) [scripts](scripts/core/every-record-is-lost-while-a-group-is-down.py), once or twice each.
+Readers of the journal and a tester of resizes (all models) listed these as probably open. Those marked as run were tried on real processes, with `leads-on-resizes.py` and `every-record-is-lost-while-a-group-is-down.py` of `edbca18c`, once or twice each.
 
 | lead | verdict |
 |---|---|

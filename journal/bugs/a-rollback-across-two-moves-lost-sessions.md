@@ -19,7 +19,7 @@ Two commands that planned from different disks can still make two senders. The t
 | case | what was tried, on paper |
 |---|---|
 | A group has lost a record too, which an independent tester of the core (a model) found | Putting the redo into the pledges. They are stored one by one, so a killed command could leave only the target's, and nobody would own the hash slot. Fencing and keeping before a second pledge may work, but changes what `spec/pledge.pml` has checked, and was not built |
-| A shrink has retired the group with the copy, as [a script](../scripts/operator/a-rollback-across-two-resizes-loses-sessions.py) shows with the argument 1 | Founding it again on those disks. Its closed records exist to refuse just that, and its voters no longer run |
+| A shrink has retired the group with the copy, as a script (in `journal/scripts` of `edbca18c`) shows with the argument 1 | Founding it again on those disks. Its closed records exist to refuse just that, and its voters no longer run |
 | The owner is being retired | Dropping that exception. A shrink that has read the source already could close the target while it waits |
 | The hash slot was frozen in a second move | Sending the older copy beside that move's empty parcel. The target cannot tell which to install |
 

@@ -2,7 +2,7 @@
 
 **Found by** a reviewer (a model), by reading.
 
-**How it showed.** A pipeline waited for one dead group, and another was killed just after its probe. A program whose timeout was 2 s above the proxy's sent it all again, and an `INCR` in a third group was applied twice ([the script](../scripts/clients/a-second-outage-holds-a-pipeline.py)).
+**How it showed.** A pipeline waited for one dead group, and another was killed just after its probe. A program whose timeout was 2 s above the proxy's sent it all again, and an `INCR` in a third group was applied twice (the script (in `journal/scripts` of `edbca18c`)).
 
 **Cause.** A command got a whole new timeout if its group had answered a probe. So did one behind a group that had come back just in time.
 

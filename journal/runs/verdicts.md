@@ -5,7 +5,7 @@ A verdict is for the commit named, so a later fix does not change it. [The known
 
 The run at `6fe2665f` had nine records, with 519,287 calls and 319 faults and moves. It included wrong and stopped clocks, and witnesses that were slow, full or rebuilt.
 At `a2d44064` three testers took the core, the clients and the operator's tools. The core's 13 records had 1,574,518 calls, and 1,377 entries for faults and moves. The operator's tools were judged by dumps and a light load, with no check of linearizability.
-At `385c47fb` three more did the same, with [these scripts](../scripts/README.md). The core's 13 records had 1,139,433 calls. The recorder's slow links never took effect, since that machine's kernel lacks `netem`. Assume the same of the earlier records. Two alarms, for 54 and 192, never recurred.
+At `385c47fb` three more did the same, with the scripts that `edbca18c` has in `journal/scripts`. The core's 13 records had 1,139,433 calls. The recorder's slow links never took effect, since that machine's kernel lacks `netem`. Assume the same of the earlier records. Two alarms, for 54 and 192, never recurred.
 Two testers of the fixes then broke 11, 34, 76, 79, 92, 175 and 407 again, by triggers that have been fixed since. The table has only their verdicts on 302 and 315. A third broke 11 by a trigger that is still open, and 92 by one that has been fixed since.
 It also made 11 records of 989,442 calls, at `1f03d86b` and just after. Nine held. One alarm was put down to a reply that the checker lacked, and 13 early timers to a fault that set most clocks ahead. Neither explanation was proved.
 

@@ -1,1 +1,0 @@
-../../../test/openbugs/testdata/connectors/gateway.py
