@@ -120,9 +120,9 @@ func (b *Bench) addLane(index, part int, hands []popularity, firstConnection, co
 // keyPrefix keeps apart the sessions of loads that could not use each other's.
 func (b *Bench) keyPrefix(group int) string {
 	if b.load.Plain {
-		return fmt.Sprintf("%s%d:", b.store.KeyPrefix(group), b.load.ValueSize)
+		return b.store.KeyPrefix(group) + b.load.valuesName() + ":"
 	}
-	return fmt.Sprintf("%s%da:", b.store.KeyPrefix(group), b.load.ValueSize)
+	return b.store.KeyPrefix(group) + b.load.valuesName() + "a:"
 }
 
 func (b *Bench) shareOf(l *lane) float64 { return l.mix.popular.share() / float64(len(b.load.Groups)) }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/json"
 	"math"
 	"path/filepath"
 	"regexp"
@@ -45,7 +46,7 @@ func run(t *testing.T, store *fakeStore, flags string) (result *report.Result) {
 const churn = "--sessions 40 --rate 20000 --duration 3s --updates 20 --creates 30 --handovers 20 --deletes 15 --expiries 15 --ttl 30ms --repeats 0.1 "
 
 func TestARightStoreRaisesNoAlarm(t *testing.T) {
-	for _, flags := range []string{"", "--no-retry", "--deadline 15ms", "--hot 0.9", "--plain"} {
+	for _, flags := range []string{"", "--no-retry", "--deadline 15ms", "--hot 0.9", "--plain", "--values json --value-size 2048 --varied-sizes"} {
 		r := run(t, &fakeStore{groups: 1, delay: 4 * time.Millisecond, loss: 0.03}, churn+flags)
 		if r.Check.Err() != nil || r.Check.ReadBack != 40 || r.Check.Repeats == 0 {
 			t.Errorf("%q: %v", flags, r.Check)
@@ -64,6 +65,22 @@ func TestBuggyStoresAreCaught(t *testing.T) {
 		store.groups, store.delay = 1, time.Millisecond
 		if r := run(t, store, "--sessions 400 --rate 20000 --duration 3s"); r.Check.Err() == nil {
 			t.Errorf("a store that %s passed", name)
+		}
+	}
+}
+
+func TestValuesAreOfTheKindThatWasAskedFor(t *testing.T) {
+	names := map[string]bool{}
+	for flags, isJSON := range map[string]bool{"": false, "--varied-sizes": false, "--values json": true, "--values json --value-size 2048": true} {
+		load, _ := parse(t, flags)
+		if value := load.appendValue(nil, 1, 2); json.Valid(value) != isJSON || names[load.valuesName()] {
+			t.Errorf("%q has the keys of %s, and the value %q", flags, load.valuesName(), value)
+		}
+		names[load.valuesName()] = true
+	}
+	for _, flags := range []string{"--values json --value-size 100", "--values json --value-size 1048576", "--varied-sizes --value-size 70000"} {
+		if load, _ := parse(t, flags); load.check(1) == nil {
+			t.Errorf("%q was accepted", flags)
 		}
 	}
 }

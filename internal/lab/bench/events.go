@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,7 +33,7 @@ type events struct {
 
 func newEvents(b *Bench) *events {
 	e := &events{
-		bench: b, store: b.store.(Notifier), name: fmt.Sprint("bench-", b.load.ValueSize),
+		bench: b, store: b.store.(Notifier), name: "bench-" + b.load.valuesName(),
 		groups: map[string]int{}, lanes: map[[2]int]*lane{},
 	}
 	for group := range b.store.Groups() {

@@ -135,7 +135,7 @@ func (l *lane) send(op *oracle.Op) {
 	r.Op, r.Name, r.Value, r.TTL = op, l.names.appendName(r.Name[:0], op.Key), r.Value[:0], l.load.TTL
 	r.Deadline = op.Due + l.deadline()
 	if op.Kind != oracle.Read && op.Kind != oracle.Delete {
-		r.Value = oracle.AppendValue(r.Value, l.names.identity(op.Key), op.Stamp, l.load.ValueSize)
+		r.Value = l.load.appendValue(r.Value, l.names.identity(op.Key), op.Stamp)
 	}
 	l.client.Send(r)
 }

@@ -7,12 +7,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"example.com/muster/internal/lab/bench/oracle"
 )
 
 const (
-	maxValueSize = 1 << 20
 	// maxDeadline keeps every retry well inside the two minutes for which an ID is remembered.
 	maxDeadline = time.Minute
 	// maxGroups bounds a list of groups; a cluster has no more hash slots than this.
@@ -36,10 +33,15 @@ type Load struct {
 	// journal/standard-load.md.
 	Plain bool `help:"Offer a lighter load: no aliases, look-ups or expiry events, and no pointers in the heap."`
 
-	Sessions  int     `default:"22500" help:"Sessions in each group."`
-	ValueSize int     `default:"1024" help:"Bytes in each value. Each size has its own keys."`
-	Skew      float64 `default:"0.9" help:"Zipf exponent for choosing the session to read or update; 0 is uniform."`
-	Hot       float64 `default:"0" help:"Share of operations, 0 to 1, sent to one key in each group on top of that."`
+	Values    string `default:"noise" enum:"noise,json" help:"What values hold: noise, which does not compress, or json, which is a 5G core's session contexts."`
+	ValueSize int    `default:"1024" help:"Bytes in each value, or with json about so many. Each kind and size has its own keys."`
+	// VariedSizes shows what large values cost the small ones beside them. It is off because the targets are for one size.
+	// Turn it on to study tails. See journal/benchmark-values.md.
+	VariedSizes bool `help:"Give each session a size of its own, from a quarter of --value-size to 16 times it."`
+
+	Sessions int     `default:"22500" help:"Sessions in each group."`
+	Skew     float64 `default:"0.9" help:"Zipf exponent for choosing the session to read or update; 0 is uniform."`
+	Hot      float64 `default:"0" help:"Share of operations, 0 to 1, sent to one key in each group on top of that."`
 
 	Reads     float64       `default:"600" help:"Weight of commands that read, against --writes."`
 	Writes    float64       `default:"250" help:"Weight of commands that write, against --reads."`
@@ -76,11 +78,11 @@ type Load struct {
 }
 
 func (l *Load) check(groups int) error {
-	switch {
+	switch least, most := l.sizeLimits(); {
 	case l.Sessions < l.Shard.Of*maxLanes:
 		return fmt.Errorf("--sessions must be at least %d", l.Shard.Of*maxLanes)
-	case l.ValueSize < oracle.MinValueSize || l.ValueSize > maxValueSize:
-		return fmt.Errorf("--value-size must be from %d to %d", oracle.MinValueSize, maxValueSize)
+	case l.ValueSize < least || l.ValueSize > most:
+		return fmt.Errorf("--value-size must be from %d to %d for such values", least, most)
 	case min(l.Skew, l.Reads, l.Writes, l.Updates, l.Handovers, l.Creates, l.Deletes, l.Expiries) < 0:
 		return errors.New("--skew and the weights cannot be negative")
 	case l.Reads+l.Writes == 0 || l.writeWeights() == 0:
@@ -128,8 +130,8 @@ func (l *Load) writeWeights() float64 {
 }
 
 func (l *Load) describe() string {
-	text := fmt.Sprintf("%d sessions each of %d bytes, Zipf %g, %g writes to %g reads (%g updates, %g handovers, %g creates, %g deletes, %g expiries)",
-		l.Sessions, l.ValueSize, l.Skew, l.Writes, l.Reads, l.Updates, l.Handovers, l.Creates, l.Deletes, l.Expiries)
+	text := fmt.Sprintf("%d sessions each of %s, Zipf %g, %g writes to %g reads (%g updates, %g handovers, %g creates, %g deletes, %g expiries)",
+		l.Sessions, l.describeValues(), l.Skew, l.Writes, l.Reads, l.Updates, l.Handovers, l.Creates, l.Deletes, l.Expiries)
 	if l.Hot > 0 {
 		text += fmt.Sprintf(", %g%% to one key", 100*l.Hot)
 	}

@@ -2,11 +2,12 @@ package oracle
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 )
 
-// A value describes itself:
+// A value is a context (see context.go) or noise. Either describes itself. Noise is:
 //
 //	| stamp: 8 bytes | noise ... |
 //
@@ -16,7 +17,7 @@ import (
 // MinValueSize leaves room for the stamp and one word of noise.
 const MinValueSize = 16
 
-// AppendValue appends the value of the given size that the write stamped stamp gives to a key.
+// AppendValue appends the noise of the given size that the write stamped stamp gives to a key.
 func AppendValue(buf []byte, identity, stamp uint64, size int) []byte {
 	start := len(buf)
 	buf = slices.Grow(buf, size+8)[:start+size+8]
@@ -30,14 +31,21 @@ func AppendValue(buf []byte, identity, stamp uint64, size int) []byte {
 
 // StampOf returns the stamp that a value claims, or 0 if it is too short to have one.
 func StampOf(value []byte) uint64 {
+	if c, ok := claimedContext(value); ok {
+		return c.stamp
+	}
 	if len(value) < MinValueSize {
 		return 0
 	}
 	return binary.LittleEndian.Uint64(value)
 }
 
-// Intact reports whether AppendValue could have made value for this key.
+// Intact reports whether AppendValue or AppendContext could have made value for this key.
 func Intact(value []byte, identity uint64) bool {
+	if c, ok := claimedContext(value); ok {
+		c.identity = identity
+		return c.is(value)
+	}
 	if len(value) < MinValueSize {
 		return false
 	}
@@ -52,6 +60,15 @@ func Intact(value []byte, identity uint64) bool {
 		differs |= uint64(b ^ byte(last>>(8*i)))
 	}
 	return differs == 0
+}
+
+// MostTimes is how many times its median a varied size may be. The least is a quarter.
+const MostTimes = 16
+
+// VariedSize gives a key a size of its own, from a log-normal distribution.
+func VariedSize(identity uint64, median int) int {
+	uniform := float64(newNoise(identity, 0, -1)>>11) / (1 << 52) // from 0 to 2
+	return int(float64(median) * min(max(math.Exp(math.Sqrt2*math.Erfinv(uniform-1)), 0.25), MostTimes))
 }
 
 // noise is a counter scrambled by one wide multiplication. No word depends on the last, which
