@@ -124,7 +124,6 @@ func run() error {
 		kong.Description("A replicated session store in which no copy of a disk can vote."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"version": version()},
-		kong.BindTo(ctx, (*context.Context)(nil)),
 		refuseOctal,
 	)
 	kongplete.Complete(parser) // exits, if a shell is asking
@@ -132,5 +131,6 @@ func run() error {
 	parser.FatalIfErrorf(err)
 	parser.FatalIfErrorf(refuseZeros(command))
 	parser.FatalIfErrorf(refuseEmpty(command))
+	command.BindTo(withPatience(ctx, command), (*context.Context)(nil))
 	return command.Run()
 }

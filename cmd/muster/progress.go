@@ -1,10 +1,15 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"os"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
@@ -19,6 +24,8 @@ const (
 	stuckAfter = 8 * time.Second
 	// repeatEvery is how often a mover's wait is told of again.
 	repeatEvery = 30 * time.Second
+	// usualPatience stands in for the --timeout of a command that has none.
+	usualPatience = 30 * time.Second
 )
 
 // progress tells how a wait for the groups is going.
@@ -61,18 +68,33 @@ func (p *progress) explain() {
 	}
 }
 
-// newMover returns one that prints at most a line a second, and repeats a line only now and then.
 func newMover(f *fleet.Config, patience time.Duration) *moves.Mover {
+	return &moves.Mover{Client: admin.NewClient(f), Patience: patience, Say: newSayer(os.Stdout)}
+}
+
+// newSayer returns a function that prints at most a line a second, and repeats a line only now and then.
+func newSayer(out io.Writer) func(format string, args ...any) {
 	var mu sync.Mutex
 	var printed time.Time
 	told := map[string]time.Time{}
-	return &moves.Mover{Client: admin.NewClient(f), Patience: patience, Say: func(format string, args ...any) {
+	return func(format string, args ...any) {
 		mu.Lock()
 		defer mu.Unlock()
 		line := fmt.Sprintf(format, args...)
 		if time.Since(printed) >= progressEvery && time.Since(told[line]) >= repeatEvery {
 			printed, told[line] = time.Now(), time.Now()
-			fmt.Printf("%s  %s\n", printed.Format(time.TimeOnly), line)
+			fmt.Fprintf(out, "%s  %s\n", printed.Format(time.TimeOnly), line)
 		}
-	}}
+	}
+}
+
+// withPatience lets a command wait for slow voters for as long as its --timeout says, or else for usualPatience.
+func withPatience(ctx context.Context, command *kong.Context) context.Context {
+	timeout, say := usualPatience, newSayer(os.Stderr)
+	for _, flag := range command.Flags() {
+		if d, ok := command.FlagValue(flag).(time.Duration); ok && flag.Name == "timeout" {
+			timeout = d
+		}
+	}
+	return admin.WithPatience(ctx, timeout, func(why error) { say("waiting: %v", why) })
 }

@@ -36,7 +36,7 @@ func loseANode(s *stage) {
 	s.await(evict)
 	s.run("lab off %s", node)
 	refusal, _ := s.try(evict)
-	s.want(refusal, "TooManyRequests", "g0-s0 is not ready, so g0-s1 cannot be spared")
+	s.want(refusal, "TooManyRequests", "g0-s0 is not ready, or is behind, so g0-s1 cannot be spared")
 	s.awaitWrites()
 	s.follow("A node that is gone", "NODE", node)
 	s.await("kubectl -n core exec operator-0 -- muster status --wait 10s --only voters")

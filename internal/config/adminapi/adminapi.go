@@ -8,6 +8,9 @@ package adminapi
 
 import "crypto/tls"
 
+// UpToDateQuery makes ReadyPath also need the voter to have stored what its group has committed.
+const UpToDateQuery = "up-to-date"
+
 // The paths that only read. ReadyPath and LivePath need no credential.
 const (
 	ReadyPath   = "/readyz"

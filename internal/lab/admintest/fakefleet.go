@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"syscall"
@@ -44,6 +45,8 @@ type Fleet struct {
 	Unrecorded []int
 	// Stuck makes sources keep their parcels.
 	Stuck bool
+	// Delay is how long an address takes to answer, once it has accepted a connection.
+	Delay func(addr string) time.Duration
 	// Bytes is what the holdings say of some hash slots.
 	Bytes map[int]int64
 }
@@ -65,7 +68,13 @@ func WithFleet(t *testing.T, groups int, test func(*Fleet, *moves.Mover)) {
 }
 
 func (f *Fleet) RoundTrip(r *http.Request) (*http.Response, error) {
+	if trace := httptrace.ContextClientTrace(r.Context()); trace != nil {
+		trace.GotConn(httptrace.GotConnInfo{})
+	}
 	time.Sleep(30 * time.Millisecond)
+	if f.Delay != nil && !admin.Pause(r.Context(), f.Delay(r.URL.Host)) {
+		return nil, r.Context().Err()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for v := range f.Config.Everyone() {

@@ -5,19 +5,30 @@ import (
 	"time"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
 )
 
 // Ready asks the process for /readyz, and runs until it answers or a kubelet would give up.
-func (p *Process) Ready() (ready bool) {
+func (p *Process) Ready() bool { return p.probe((*voter.Voter).Ready) }
+
+// UpToDate asks what the guard of evictions asks.
+func (p *Process) UpToDate() bool { return p.probe((*voter.Voter).UpToDate) }
+
+// A readyCheck is one of a voter's ways to confirm that it is ready.
+type readyCheck func(v *voter.Voter, now time.Duration, done func(error))
+
+func (p *Process) probe(check readyCheck) (ready bool) {
 	answered := false
-	p.askReady(func(ok bool) { answered, ready = true, ok })
+	p.ask(check, func(ok bool) { answered, ready = true, ok })
 	p.world.Within(5*second, func() bool { return answered })
 	return ready
 }
 
 // askReady requires that whoever says yes has been seated, and had not been
 // superseded when it was asked.
-func (p *Process) askReady(then func(ready bool)) {
+func (p *Process) askReady(then func(ready bool)) { p.ask((*voter.Voter).Ready, then) }
+
+func (p *Process) ask(check readyCheck, then func(ready bool)) {
 	w, r := p.world, &p.world.referee
 	asked := r.roster
 	if asked.Judge(p.live).Refused() && p.live.Generation != 0 {
@@ -25,7 +36,7 @@ func (p *Process) askReady(then func(ready bool)) {
 	}
 	p.input(func(now time.Duration) {
 		arrived, at := r.nextMoment(), p.position()
-		p.voter.Ready(now, func(err error) {
+		check(p.voter, now, func(err error) {
 			if p.dead {
 				return
 			}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
-	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
@@ -59,7 +58,7 @@ func (c *Client) Reports(ctx context.Context, groups []*Group) map[int]*keyspace
 	reports := map[int]*keyspace.Holding{}
 	_ = ForEach(groups, func(g *Group) error {
 		h := new(keyspace.Holding)
-		if g.Leader() != nil && c.Ask(ctx, LookTimeout, g.Number, g.Leader().Addr, adminapi.HoldingPath, nil, h) == nil && h.Check() == nil && h.Group == g.Number {
+		if g.Leader() != nil && c.Ask(ctx, LookTime(ctx), g.Number, g.Leader().Addr, adminapi.HoldingPath, nil, h) == nil && h.Check() == nil && h.Group == g.Number {
 			mu.Lock()
 			defer mu.Unlock()
 			reports[g.Number] = h
@@ -74,7 +73,7 @@ func (c *Client) readTable(ctx context.Context, g *Group) owners.Table {
 	if g.Leader() == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, LookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, LookTime(ctx))
 	defer cancel()
 	var records adminapi.Records
 	addr := g.Leader().Addr
@@ -110,13 +109,10 @@ func (c *Client) AskWitness(ctx context.Context, w int, q witness.Request) (repl
 	return reply, err
 }
 
-// censusPatience is longer than a witness's election, and than a move takes between two groups that serve.
-const censusPatience = 5 * time.Second
-
 // AwaitCensus returns a census that gives each hash slot one owner, and passes any further checks. It waits a while for that.
-func (c *Client) AwaitCensus(ctx context.Context, checks ...func(*owners.Census) error) (*owners.Census, error) {
-	for began := time.Now(); ; {
-		census := c.Census(ctx)
+func (c *Client) AwaitCensus(ctx context.Context, checks ...func(*owners.Census) error) (census *owners.Census, err error) {
+	err = Insist(ctx, func() error {
+		census = c.Census(ctx)
 		err := census.Check()
 		if err != nil {
 			err = fmt.Errorf("%w: see `%s`", err, c.Command("status", ""))
@@ -124,10 +120,9 @@ func (c *Client) AwaitCensus(ctx context.Context, checks ...func(*owners.Census)
 		for _, check := range checks {
 			err = cmp.Or(err, check(census))
 		}
-		if err == nil || time.Since(began) > censusPatience || !Pause(ctx, 4*PollEvery) {
-			return census, cmp.Or(ctx.Err(), err)
-		}
-	}
+		return err
+	})
+	return census, err
 }
 
 // OwnersOf returns a fleet's map, for tools that want keys in a given group. Where no record is heard, it has the owners of epoch 0.

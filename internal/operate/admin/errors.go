@@ -48,6 +48,8 @@ func Untrusted(err error) bool {
 type UnreachableError struct {
 	Addr string
 	Err  error
+	// Connected means that its host had accepted the connection. It is known only for a status.
+	Connected bool
 }
 
 func (e *UnreachableError) Unwrap() error { return e.Err }

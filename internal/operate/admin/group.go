@@ -24,7 +24,7 @@ const (
 	Restoring   Health = "restoring"   // it is closed until `muster restore` has finished
 	Emptied     Health = "emptied"     // it was formed, and its five disks are empty
 	Unformed    Health = "unformed"    // it is new, as far as anyone knows
-	Degraded    Health = "degraded"    // it serves, with fewer than five voters; or a fleet fails a Check
+	Degraded    Health = "degraded"    // it serves, with fewer than five voters that are up to date; or a fleet fails a Check
 	Healthy     Health = "healthy"
 )
 
@@ -64,6 +64,8 @@ type Process struct {
 	Started time.Time      `json:"started,omitzero"`
 	Stalled bool           `json:"stalled,omitzero"`
 	Usage   adminapi.Usage `json:"usage,omitzero"`
+	// Behind means that it serves, but is slow to store what its group has committed.
+	Behind bool `json:"behind,omitzero"`
 
 	Status *adminapi.Status `json:"-"` // nil if it is Down
 	Err    error            `json:"-"` // why it is Down

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
@@ -17,9 +19,6 @@ import (
 )
 
 const (
-	// LookTimeout bounds a look at a group, and groups do not wait for each other. Every
-	// question is asked as soon as its address is known, so frozen voters cost it once.
-	LookTimeout = 2 * time.Second
 	// NamePatience is how long names have to answer before bound addresses are asked.
 	NamePatience = LookTimeout / 4
 	// locateGap keeps silent voters of the next groups from using up a look.
@@ -47,7 +46,8 @@ func (a Answer) detour() int {
 	return 0
 }
 
-// Look asks the processes of some groups about themselves, all at once.
+// Look asks the processes of some groups about themselves, all at once. Groups do not wait for each other,
+// and every question is asked as soon as its address is known, so frozen voters cost one LookTime.
 func (c *Client) Look(ctx context.Context, numbers ...int) []*Group {
 	return c.LookInTurn(ctx, 0, numbers)
 }
@@ -72,9 +72,15 @@ func (c *Client) LookInTurn(ctx context.Context, gap time.Duration, numbers []in
 	for i, number := range numbers {
 		looks.Go(func() {
 			Pause(ctx, time.Duration(i)*gap)
-			groups[i] = OutlastElection(ctx, func(ctx context.Context) *Group {
+			had := LookTime(ctx)
+			g := OutlastElection(ctx, func(ctx context.Context) *Group {
 				return GroupFromAnswers(number, c.Config.Peers(number), withoutRevoked(c.search(ctx, number), revoked))
 			})
+			if g.CountSlots(g.isLate) > 0 {
+				noteSlow(ctx, had)
+			}
+			c.markLaggards(ctx, g)
+			groups[i] = g
 		})
 	}
 	looks.Wait()
@@ -99,7 +105,7 @@ func withoutRevoked(answers []Answer, revoked []string) []Answer {
 // OutlastElection looks at a group, and again for a while if it is between two leaders.
 // Leadership may change hands at any moment, and that is no reason for a command to give up.
 func OutlastElection(ctx context.Context, look func(context.Context) *Group) *Group {
-	ctx, cancel := context.WithTimeout(ctx, LookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, LookTime(ctx))
 	defer cancel()
 	began := time.Now()
 	first := look(ctx)
@@ -133,9 +139,7 @@ func (c *Client) search(ctx context.Context, group int) []Answer {
 			if addr != "" && len(asked) < maxAddresses && !slices.Contains(asked, addr) {
 				asked = append(asked, addr)
 				go func() {
-					ctx, cancel := context.WithTimeout(ctx, c.patienceFor(addr))
-					defer cancel()
-					status, err := c.Status(ctx, addr, group)
+					status, err := c.askStatus(ctx, addr, group)
 					arrivals <- Answer{addr, status, err}
 				}()
 			}
@@ -174,12 +178,26 @@ func (c *Client) search(ctx context.Context, group int) []Answer {
 	return answers
 }
 
-// patienceFor keeps a lost site from holding up every look for the whole of LookTimeout.
-func (c *Client) patienceFor(addr string) time.Duration {
+// askStatus is Status with a timeout, which is short for a lost site, or that would hold up every look.
+func (c *Client) askStatus(ctx context.Context, addr string, group int) (*adminapi.Status, error) {
+	had, began := LookTime(ctx), time.Now()
+	timeout := had
 	if c.Config.IsLost(fleet.HostOf(addr)) {
-		return NamePatience
+		timeout = NamePatience
 	}
-	return LookTimeout
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	s, err := c.Status(ctx, addr, group)
+	if err == nil && time.Since(began) > had/2 {
+		noteSlow(ctx, had)
+	}
+	return s, err
+}
+
+// isLate reports whether a slot's voter is alive, and can be reached, but has not answered in time.
+func (g *Group) isLate(p Process) bool {
+	silence, ok := errors.AsType[*UnreachableError](p.Err)
+	return ok && silence.Connected && errors.Is(p.Err, context.DeadlineExceeded) && g.HearsUnreached(p)
 }
 
 // MayOnlyBeSlow reports whether another look might find more of a group serving: it is
@@ -245,7 +263,7 @@ func (c *Client) locateElsewhere(ctx context.Context, group int) (located []stri
 		if asked < len(voters) {
 			go func(addr string) {
 				var addrs []string
-				if c.Fetch(ctx, LookTimeout, addr, fmt.Sprint(adminapi.MembersPath, group), &addrs) != nil {
+				if c.Fetch(ctx, LookTime(ctx), addr, fmt.Sprint(adminapi.MembersPath, group), &addrs) != nil {
 					addrs = nil
 				}
 				answers <- addrs
@@ -288,9 +306,13 @@ func mentioned(s *adminapi.Status) (addrs []string) {
 // Status asks the process at an address, which must belong to the group.
 func (c *Client) Status(ctx context.Context, addr string, group int) (*adminapi.Status, error) {
 	s, asked := new(adminapi.Status), time.Now()
-	response, err := c.Get(ctx, addr, adminapi.StatusPath)
+	var connected atomic.Bool
+	response, err := c.Get(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		TLSHandshakeStart: func() { connected.Store(true) },
+		GotConn:           func(httptrace.GotConnInfo) { connected.Store(true) },
+	}), addr, adminapi.StatusPath)
 	if err != nil {
-		return nil, &UnreachableError{Addr: addr, Err: err}
+		return nil, &UnreachableError{Addr: addr, Err: err, Connected: connected.Load()}
 	}
 	if err := ReadReply(addr, response, s); err != nil {
 		return nil, err

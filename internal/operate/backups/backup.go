@@ -144,7 +144,7 @@ func (b *backupRun) recoveredUnseen(ctx context.Context, group int, addr string)
 // announceBackup lets one group's voters tell Prometheus that a backup is complete. One that hears is enough.
 func announceBackup(ctx context.Context, c *admin.Client, g *admin.Group) {
 	uri := fmt.Sprint(adminapi.BackedUpPath, "?at=", time.Now().Unix())
-	_ = admin.ForEach(g.Running(), func(p admin.Process) error { return c.Ask(ctx, admin.LookTimeout, g.Number, p.Addr, uri, nil, nil) })
+	_ = admin.ForEach(g.Running(), func(p admin.Process) error { return c.Ask(ctx, admin.LookTime(ctx), g.Number, p.Addr, uri, nil, nil) })
 }
 
 func (b *backupRun) copyGroups(ctx context.Context, groups []*admin.Group) error {

@@ -192,7 +192,7 @@ type sighting struct {
 
 // Ask returns the first answer from a host's voters. It moves on to the next as soon as one fails or is slow.
 func (e *Exchange) Ask(ctx context.Context, host string, addrs []string, own *bundle.Bundle) (last sighting) {
-	ctx, cancel := context.WithTimeout(ctx, admin.LookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, admin.LookTime(ctx))
 	defer cancel()
 	answers, pending := make(chan sighting, len(addrs)), 0
 	for len(addrs) > 0 || pending > 0 {
@@ -289,7 +289,7 @@ func (e *Exchange) isNews(b *bundle.Bundle) bool {
 // SomeoneHas asks one voter of another host whether its bundle has this ID. An idle fleet does nothing
 // else about bundles, so this goes without TLS. A false answer could only do what dropping packets can.
 func SomeoneHas(ctx context.Context, f *fleet.Config, host, id string) bool {
-	ctx, cancel := context.WithTimeout(ctx, admin.LookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, admin.LookTime(ctx))
 	defer cancel()
 	var others []string
 	for name, addrs := range f.AddrsByHost() {

@@ -147,6 +147,9 @@ func slotProblem(c *admin.Client, g *admin.Group, p admin.Process) admin.Problem
 			Many: admin.Remedy{What: "voters on " + fleet.HostOf(p.Addr) + " are stalled", Advice: "Look at that host's disk and load."}}
 	case g.Health.Serving() && !p.Condition.Serving(), g.Health == admin.Unavailable && p.Is(voter.Waiting), lacksDisk(p):
 		return admin.Problem{What: fmt.Sprintf("%s is not serving: %s", who, p.Reason), Many: admin.Remedy{What: "voters say: " + p.Reason}}
+	case p.Behind:
+		return admin.Problem{What: who + " is behind, so its group cannot spare another voter", Advice: "If that lasts, look at its link and its disk.",
+			Many: admin.Remedy{What: "voters on " + fleet.HostOf(p.Addr) + " are behind", Advice: "If that lasts, look at that host's link and disk."}}
 	}
 	return admin.Problem{}
 }

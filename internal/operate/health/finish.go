@@ -10,7 +10,6 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
@@ -120,7 +119,7 @@ func FinishUpgrade(ctx context.Context, c *admin.Client, planned []*admin.Group)
 func raiseLevel(ctx context.Context, c *admin.Client, groups []*admin.Group) error {
 	lead := time.Until(admin.LatestTime(time.Now(), groups))
 	return admin.ForEach(groups, func(g *admin.Group) error {
-		return admin.Retry(ctx, 2*moves.CheckPatience, g.Number, func(int) error { // each attempt states the time anew
+		return admin.Retry(ctx, 2*admin.CheckPatience, g.Number, func(int) error { // each attempt states the time anew
 			leader := c.Look(ctx, g.Number)[0].Leader()
 			if leader == nil {
 				return errors.New("it has no leader")

@@ -152,6 +152,8 @@ func Total(groups []*admin.Group) Totals {
 	switch {
 	case t.Health == admin.Healthy:
 		t.Verdict = "Every group is serving, with five voters"
+	case t.Health == admin.Degraded && t.VotersServing == t.Voters:
+		t.Verdict = "Every group is serving, but not every voter is up to date"
 	case t.Health == admin.Degraded:
 		t.Verdict = "Every group is serving, but not every voter"
 	case t.VotersRunning == 0 && turnedAway > 0:

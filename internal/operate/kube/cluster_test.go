@@ -124,3 +124,9 @@ func TestARolloutBesideALostSiteLeavesEachGroupAMajority(t *testing.T) {
 	require.ErrorSays(t, spare(4, 5), "g0-s4 does not serve")
 	require.ErrorSays(t, spare(3, 3), "only three voters")
 }
+
+func TestARolloutStopsNoVoterWhileAnotherOfItsGroupIsBehind(t *testing.T) {
+	wave, serving := []pod{{Voter: firstVoter}}, map[fleet.Voter]bool{firstVoter: true}
+	require.ErrorSays(t, checkUpToDate(wave, serving, []fleet.Voter{{Slot: 3}}), "g0-s3 is behind")
+	check(t, checkUpToDate(wave, serving, []fleet.Voter{firstVoter, {Group: 1, Slot: 3}}))
+}

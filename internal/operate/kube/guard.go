@@ -24,7 +24,7 @@ const (
 	maxReview    = 128 << 10
 )
 
-// A Guard is an admission webhook. It refuses the eviction of a ready voter unless the other four are ready too.
+// A Guard is an admission webhook. It refuses the eviction of a ready voter unless the other four are ready and up to date.
 // A disruption budget says the same, but goes by Kubernetes' view, in which a dead node's pods stay ready for most of a minute.
 // A guard holds no credential of the fleet, and has no say in who votes.
 type Guard struct {
@@ -63,7 +63,7 @@ func checkEviction(ctx context.Context, f *fleet.Config, podName string) error {
 			ready = probe(ctx, f.Peers(v.Group))
 		}
 		if slot := slices.Index(ready[:], false); slot >= 0 && ready[v.Slot] {
-			return fmt.Errorf("%v is not ready, so %v cannot be spared", fleet.Voter{Group: v.Group, Slot: slot}, v)
+			return fmt.Errorf("%v is not ready, or is behind, so %v cannot be spared", fleet.Voter{Group: v.Group, Slot: slot}, v)
 		}
 	}
 	return nil
@@ -82,7 +82,7 @@ func probe(ctx context.Context, addrs [fleet.Slots]string) (ready [fleet.Slots]b
 	var asking sync.WaitGroup
 	for slot, addr := range addrs {
 		asking.Go(func() {
-			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+fleet.HTTPAddr(addr)+adminapi.ReadyPath, nil)
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+fleet.HTTPAddr(addr)+adminapi.ReadyPath+"?"+adminapi.UpToDateQuery, nil)
 			if err != nil {
 				return
 			}

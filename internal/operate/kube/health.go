@@ -12,20 +12,37 @@ import (
 
 // serving asks the voters of some pods' groups, or with none of all. Kubernetes
 // would not do, since it calls the pods of a dead node ready for most of a minute.
-func (r *Rollout) serving(ctx context.Context, pods ...pod) (map[fleet.Voter]bool, error) {
+// It also returns the voters that serve, but are behind.
+func (r *Rollout) serving(ctx context.Context, pods ...pod) (serving map[fleet.Voter]bool, behind []fleet.Voter, err error) {
 	args := []string{"exec", "-n", r.namespace, "operator-0", "--", "muster", "status", "--json"}
 	for _, p := range pods {
 		args = append(args, fmt.Sprintf("--%s=%d", p.Kind(), p.Number()))
 	}
 	var report struct{ Groups, Witnesses []admin.Group }
-	err := kubectlJSON(ctx, &report, args...)
-	serving := map[fleet.Voter]bool{}
+	err = kubectlJSON(ctx, &report, args...)
+	serving = map[fleet.Voter]bool{}
 	for _, g := range slices.Concat(report.Groups, report.Witnesses) {
 		for slot, p := range g.Slots {
-			serving[fleet.Voter{Group: g.Number, Slot: slot}] = p.Condition.Serving()
+			v := fleet.Voter{Group: g.Number, Slot: slot}
+			serving[v] = p.Condition.Serving()
+			if p.Behind {
+				behind = append(behind, v)
+			}
 		}
 	}
-	return serving, err
+	return serving, behind, err
+}
+
+// checkUpToDate returns an error if a wave would stop a voter that serves while another of its group is behind.
+func checkUpToDate(wave []pod, serving map[fleet.Voter]bool, behind []fleet.Voter) error {
+	for _, p := range wave {
+		for _, other := range behind {
+			if serving[p.Voter] && other.Group == p.Group && other != p.Voter {
+				return fmt.Errorf("%v is behind, so %v cannot be spared", other, p)
+			}
+		}
+	}
+	return nil
 }
 
 // checkSpare returns an error if stopping a wave would take a second voter from some group.
@@ -59,7 +76,7 @@ func (r *Rollout) checkServing(ctx context.Context, wave []pod) ([]podState, err
 	if err != nil {
 		return nil, err
 	}
-	serving, err := r.serving(ctx, wave...)
+	serving, _, err := r.serving(ctx, wave...)
 	if i := slices.IndexFunc(wave, func(p pod) bool { return !serving[p.Voter] }); err == nil && i >= 0 {
 		err = fmt.Errorf("%v does not serve", wave[i])
 	}

@@ -57,7 +57,7 @@ func (r *Rollout) Run(ctx context.Context) error {
 			return fmt.Errorf("stopped at the operator's pods, and replaced no voter: %w\nMend the manifests, and run this again", err)
 		}
 	}
-	serving, err := r.serving(ctx)
+	serving, _, err := r.serving(ctx)
 	if err != nil {
 		return err
 	}
@@ -167,9 +167,9 @@ func (r *Rollout) replace(ctx context.Context, wave []pod, watch time.Duration) 
 	}
 	whole := false
 	if err := r.until(ctx, func(ctx context.Context) error {
-		serving, err := r.serving(ctx, wave...)
+		serving, behind, err := r.serving(ctx, wave...)
 		whole = !slices.ContainsFunc(wave, func(p pod) bool { return !serving[p.Voter] })
-		return errors.Join(err, checkSpare(wave, serving, r.isVacant))
+		return errors.Join(err, checkSpare(wave, serving, r.isVacant), checkUpToDate(wave, serving, behind))
 	}); err != nil {
 		return 0, err
 	}

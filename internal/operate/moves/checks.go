@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
@@ -21,17 +20,15 @@ const (
 	FullAt = 90
 	// copiesOnDisk is how often a parcel may be on a disk at once: in the log, and in two snapshots.
 	copiesOnDisk = 3
-	// CheckPatience is how long a group may be unhealthy before that is an error.
-	CheckPatience = 5 * time.Second
 )
 
 // CheckMoves is checkMoves, except that an election or a restart does not fail it.
 func CheckMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool) (bytes int64, err error) {
-	for began := time.Now(); ; {
+	for wait := admin.NewWait(admin.CheckPatience); ; {
 		bytes, err = checkMoves(ctx, c, p, toBeStarted)
 		if err == nil || errors.Is(err, ErrNoRoom) || errors.Is(err, admin.ErrNotUpgraded) ||
 			c.Config.LockIsWanted() || // perhaps by the recover that would mend this
-			time.Since(began) > CheckPatience || !admin.Pause(ctx, CheckPatience/20) {
+			!wait.Again(ctx, err) {
 			return bytes, cmp.Or(ctx.Err(), err)
 		}
 	}
@@ -92,7 +89,9 @@ var ErrNoRoom = errors.New("there is too little room")
 
 // checkTarget returns an error unless the group is healthy and has room for so many more bytes.
 func checkTarget(g *admin.Group, incoming int64) error {
-	if g.Health != admin.Healthy {
+	if err := g.CheckUpToDate(); err != nil {
+		return err
+	} else if g.Health != admin.Healthy {
 		return fmt.Errorf("group %d is %s, and must be healthy to be given hash slots", g.Number, g.Health)
 	}
 	for _, p := range g.Slots {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/fleet"
@@ -157,8 +156,7 @@ func CheckRevocation(ctx context.Context, c *admin.Client, host string) error {
 // CheckEvery returns an error unless every group and witness passes a check. An election or a roll call does not fail it.
 func CheckEvery(ctx context.Context, c *admin.Client, check func(*admin.Group) error) error {
 	pending := c.EveryGroupAndWitness()
-	for began := time.Now(); ; {
-		var first error
+	return admin.Insist(ctx, func() (first error) {
 		groups := c.LookGently(ctx, pending)
 		pending = nil
 		for _, g := range groups {
@@ -166,11 +164,8 @@ func CheckEvery(ctx context.Context, c *admin.Client, check func(*admin.Group) e
 				first, pending = cmp.Or(first, err), append(pending, g.Number)
 			}
 		}
-		if _, final := errors.AsType[admin.PermanentError](first); first == nil || final ||
-			time.Since(began) > CheckPatience || !admin.Pause(ctx, CheckPatience/20) {
-			return cmp.Or(ctx.Err(), first)
-		}
-	}
+		return first
+	})
 }
 
 // LookAtEvery returns every group and then every witness, or an error unless each passes a check. Like checkEvery it waits

@@ -12,7 +12,6 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
@@ -23,14 +22,14 @@ import (
 
 // postToLeader makes a signed call that is safe to repeat. It waits out an election.
 func postToLeader(ctx context.Context, c *admin.Client, g *admin.Group, path string, body, out any) error {
-	for began := time.Now(); ; g = c.Look(ctx, g.Number)[0] {
+	for wait := admin.NewWait(2 * admin.CheckPatience); ; g = c.Look(ctx, g.Number)[0] {
 		err := errors.New("it has no leader")
 		if leader := g.Leader(); leader != nil {
 			err = c.PostOrder(ctx, admin.AskTimeout, g.Number, leader.Addr, path, body, out)
 		}
 		if err == nil {
 			return nil
-		} else if admin.Forbidden(err) || time.Since(began) > 2*moves.CheckPatience || !admin.Pause(ctx, admin.PollEvery) {
+		} else if admin.Forbidden(err) || !wait.Again(ctx, err) {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
 	}
@@ -63,7 +62,7 @@ func BeginAliasRepair(ctx context.Context, c *admin.Client) (*AliasRepair, error
 	if err != nil {
 		return nil, err
 	}
-	for began := time.Now(); ; {
+	for wait := admin.NewWait(admin.CheckPatience); ; {
 		groups, census := c.LookAtAll(ctx), c.Census(ctx)
 		for _, g := range census.Groups[census.InService:] {
 			if mayHaveSessions(census, g.Number) { // the repair could not revoke its tokens
@@ -74,14 +73,15 @@ func BeginAliasRepair(ctx context.Context, c *admin.Client) (*AliasRepair, error
 		i := slices.IndexFunc(groups, func(g *admin.Group) bool { return isDown(g) && mayHaveSessions(census, g.Number) })
 		if err := census.Check(); i < 0 && err == nil {
 			return &AliasRepair{Map: census.Map, finished: census.Finished(), client: c, groups: slices.DeleteFunc(groups, isDown), moving: len(census.Frozen) > 0, notes: notes}, nil
-		} else if i < 0 && (time.Since(began) > moves.CheckPatience || !admin.Pause(ctx, admin.PollEvery)) {
+		} else if i < 0 && !wait.Again(ctx, err) {
 			return nil, err
 		} else if i < 0 {
 			continue
 		}
 		g := groups[i]
-		if g.Health == admin.Latched || len(g.Running()) < roster.Quorum || time.Since(began) > moves.CheckPatience || !admin.Pause(ctx, admin.PollEvery) {
-			return nil, fmt.Errorf("group %d is %s", g.Number, g.Health)
+		err := fmt.Errorf("group %d is %s", g.Number, g.Health)
+		if g.Health == admin.Latched || len(g.Running()) < roster.Quorum || !wait.Again(ctx, err) {
+			return nil, err
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (a *AliasRepair) mayHaveGoneBack(name string, inSilence func(*admin.Group) 
 // loss that no repair has dealt with. It waits out an election. A group that is down shows nothing, and is left to the folder's notes.
 func CheckDoubtsRemain(ctx context.Context, c *admin.Client, first int) error {
 	groups := c.Look(ctx, c.EveryGroup()...)
-	for began := time.Now(); slices.ContainsFunc(groups, (*admin.Group).IsElecting) && time.Since(began) < moves.CheckPatience && admin.Pause(ctx, admin.PollEvery); {
+	for wait := admin.NewWait(admin.CheckPatience); slices.ContainsFunc(groups, (*admin.Group).IsElecting) && wait.Again(ctx, errors.New("a group has no leader")); {
 		groups = c.Look(ctx, c.EveryGroup()...)
 	}
 	if g := lastInDoubt(groups, first); g != nil {

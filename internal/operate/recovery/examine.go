@@ -80,7 +80,7 @@ func readWinner(ctx context.Context, c *admin.Client, survey *orders.Plan) (*key
 }
 
 func runsAt(ctx context.Context, c *admin.Client, group int, p roster.Process, addr string) bool {
-	ctx, cancel := context.WithTimeout(ctx, admin.LookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, admin.LookTime(ctx))
 	defer cancel()
 	status, err := c.Status(ctx, addr, group)
 	return err == nil && status.Self.Boot == p.Boot

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/admintest"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/witness"
@@ -179,6 +181,30 @@ func TestAReturnFillsTheVacantSlotBeforeItRelievesAStandIn(t *testing.T) {
 		if len(steps) != len(seated)+1 || len(seated) > 0 && steps[1].Voter != seated[0].Voter {
 			t.Errorf("[order] %v returns by %+v, after %+v", g, steps, seated)
 		}
+	}
+}
+
+func TestAReturnRelievesNoStandInBesideAVoterThatIsBehind(t *testing.T) {
+	l, waits := serving(t, 6, 0).darken("z0", false).lose("z0"), 0
+	for _, g := range l.Groups {
+		standIns := len(follow(t, g, l.NextAfterLoss))
+		for _, slot := range l.Returning(g, "z0") {
+			g.Slots[slot].Home.Activity = Refused
+		}
+		g.Behind = admin.ErrBehind
+		steps := follow(t, g, func(g *Group) (Step, error) {
+			step, err := l.NextToReturn(g, "z0")
+			if errors.Is(err, admin.ErrBehind) {
+				waits, err = waits+1, nil
+			}
+			return step, err
+		})
+		if len(steps) != 1 {
+			t.Errorf("%v has %d stand-ins and one vacant slot, and takes the steps %+v", g, standIns, steps)
+		}
+	}
+	if waits == 0 {
+		t.Error("no group waited")
 	}
 }
 

@@ -35,6 +35,8 @@ type Group struct {
 	Condition Condition
 	// LacksRecord means that it has latched on a record that is lost or in doubt.
 	LacksRecord bool
+	// Behind is an error if it has a voter that is not up to date.
+	Behind error
 }
 
 // A Condition is what a group is doing.

@@ -32,7 +32,7 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 		} else if len(formed) == 0 || formed[g.Number] || !g.looksNew(seen) {
 			kept = append(kept, g)
 		}
-		g.Condition = conditionOf(seen)
+		g.Condition, g.Behind = conditionOf(seen), seen.CheckUpToDate()
 		g.LacksRecord = g.Condition == Latched && slices.ContainsFunc(seen.Running(), func(p admin.Process) bool {
 			return slices.Contains(p.Status.Doubts, evidence.RecordLost)
 		})

@@ -149,6 +149,9 @@ func (l *Layout) NextToReturn(g *Group, site string) (Step, error) {
 	for _, vacant := range []bool{true, false} {
 		for _, slot := range returning {
 			if s := g.Slots[slot]; !s.Home.serves() && s.Voter.exists() != vacant {
+				if !vacant && g.Behind != nil {
+					return Step{}, g.Behind
+				}
 				return seat(g, slot, s.Home)
 			}
 		}

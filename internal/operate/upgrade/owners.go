@@ -11,12 +11,10 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -107,12 +105,7 @@ func (o *owners) check() error {
 
 // steadily repeats a check for a moment, since the groups do not answer at one instant, and one may be electing.
 func (u *Upgrade) steadily(ctx context.Context, check func() error) error {
-	for began := time.Now(); ; {
-		err := check()
-		if err == nil || time.Since(began) > moves.CheckPatience || !admin.Pause(ctx, moves.CheckPatience/20) {
-			return err
-		}
-	}
+	return admin.Insist(ctx, check)
 }
 
 // finishedMoves reads the earlier releases' record of moves, both in the folder and in its bundle.

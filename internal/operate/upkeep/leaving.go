@@ -57,7 +57,7 @@ func checkEmpty(ctx context.Context, c *admin.Client, g *admin.Group) error {
 	heard := false
 	for _, p := range slices.Concat(g.Running(), c.Look(ctx, 0)[0].Running()) {
 		var hint keyspace.Map
-		if c.Fetch(ctx, admin.LookTimeout, p.Addr, adminapi.MapPath, &hint) == nil {
+		if c.Fetch(ctx, admin.LookTime(ctx), p.Addr, adminapi.MapPath, &hint) == nil {
 			owners, heard = owners.With(hint.Moved()...), true
 		}
 	}

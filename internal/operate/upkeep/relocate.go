@@ -328,13 +328,16 @@ func (r *Relocator) handOver(ctx context.Context, m fleet.Relocation) error {
 }
 
 // checkHandOver returns why a slot should not go to the process at addr yet. A replacement leaves a group
-// with four voters for a moment, so the other four must serve, unless this one is lost already.
+// with four voters for a moment, so the other four must serve and be up to date, unless this one is lost already.
 func (r *Relocator) checkHandOver(g *admin.Group, m fleet.Relocation, addr string) error {
 	for _, p := range g.Slots {
 		needed := p.Slot != m.Slot && (g.Slots[m.Slot].Condition.Serving() || !g.Health.Serving())
 		if needed && !p.Condition.Serving() {
 			return notServing(g, p)
 		}
+	}
+	if err := g.CheckUpToDate(m.Slot); err != nil && g.Slots[m.Slot].Serves() {
+		return err
 	}
 	return r.checkHeir(g, m, addr)
 }
@@ -373,7 +376,7 @@ func (r *Relocator) LeavingAddrs() (addrs []string) {
 // AwaitStop waits a while for nothing to answer at some client addresses, and returns those at which something does.
 func AwaitStop(ctx context.Context, c *admin.Client, addrs []string) []string {
 	for began := time.Now(); len(addrs) > 0 && time.Since(began) < leavePatience && admin.Pause(ctx, admin.PollEvery); {
-		if c.Fetch(ctx, admin.LookTimeout, addrs[0], adminapi.LivePath, nil) != nil {
+		if c.Fetch(ctx, admin.LookTime(ctx), addrs[0], adminapi.LivePath, nil) != nil {
 			addrs = addrs[1:]
 		}
 	}

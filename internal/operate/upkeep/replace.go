@@ -102,7 +102,7 @@ func onlyClaimant(c *admin.Client, g *admin.Group, slot int) (string, error) {
 }
 
 func claimantStatus(ctx context.Context, c *admin.Client, v fleet.Voter, addr string) (*adminapi.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, admin.LookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, admin.LookTime(ctx))
 	defer cancel()
 	s, err := c.Status(ctx, addr, v.Group)
 	if err == nil && s.Slot != v.Slot {

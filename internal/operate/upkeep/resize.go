@@ -136,7 +136,7 @@ func Running(ctx context.Context, c *admin.Client, numbers ...int) (n int) {
 func routingMaps(ctx context.Context, c *admin.Client, groups []*admin.Group) []keyspace.Map {
 	maps := make([]keyspace.Map, len(groups))
 	_ = admin.ForEach(groups, func(g *admin.Group) error {
-		ctx, cancel := context.WithTimeout(ctx, admin.LookTimeout)
+		ctx, cancel := context.WithTimeout(ctx, admin.LookTime(ctx))
 		defer cancel()
 		asked := g.Running()
 		if leader := g.Leader(); leader != nil {

@@ -139,15 +139,24 @@ func stopHost(ctx context.Context, m *moves.Mover, h HostRestart) error {
 func votersOn(
 	ctx context.Context, c *admin.Client, h HostRestart, started map[string]time.Time,
 ) (voters []admin.Process, err error) {
-	groups, began := c.Look(ctx, h.groups...), time.Now()
-	for slices.ContainsFunc(groups, c.MayOnlyBeSlow) && time.Since(began) < moves.CheckPatience && admin.Pause(ctx, moves.CheckPatience/20) {
-		groups = c.Look(ctx, h.groups...)
+	for wait := admin.NewWait(admin.CheckPatience); ; {
+		groups := c.Look(ctx, h.groups...)
+		voters, err = checkWhole(c, groups, h, started)
+		mayPass := errors.Is(err, admin.ErrBehind) || slices.ContainsFunc(groups, c.MayOnlyBeSlow)
+		if err == nil || !mayPass || !wait.Again(ctx, err) {
+			return voters, cmp.Or(ctx.Err(), err)
+		}
 	}
+}
+
+// checkWhole is votersOn for one look.
+func checkWhole(c *admin.Client, groups []*admin.Group, h HostRestart, started map[string]time.Time) (voters []admin.Process, behind error) {
 	for _, g := range groups {
+		behind = cmp.Or(behind, g.CheckUpToDate())
 		for _, p := range slotsInService(c, g) {
 			switch {
 			case !p.Condition.Serving():
-				return nil, cmp.Or(ctx.Err(), notServing(g, p))
+				return nil, notServing(g, p)
 			case started != nil && !p.Started.Equal(started[p.Addr]):
 				return nil, fmt.Errorf("the voter at %s has started meanwhile, and not by this command: "+
 					"another operator is restarting or moving voters, or it has crashed, as its log would say", p.Addr)
@@ -162,7 +171,7 @@ func votersOn(
 	if len(voters) == 0 {
 		return nil, fmt.Errorf("%s has no voter any more", h.Host)
 	}
-	return voters, nil
+	return voters, behind
 }
 
 func orderRestart(ctx context.Context, c *admin.Client, p admin.Process) error {

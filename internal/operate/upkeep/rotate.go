@@ -70,7 +70,7 @@ func isStopped(ctx context.Context, p admin.Process) bool {
 	if !admin.IsRefused(p.Err) {
 		return false
 	}
-	conn, err := resolver.Default.Dial(ctx, net.Dialer{Timeout: admin.LookTimeout}, p.Addr)
+	conn, err := resolver.Default.Dial(ctx, net.Dialer{Timeout: admin.LookTime(ctx)}, p.Addr)
 	if err == nil {
 		conn.Close()
 	}

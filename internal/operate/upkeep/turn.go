@@ -38,7 +38,7 @@ func inTurn(ctx context.Context, m *moves.Mover, needed int, step func(context.C
 	end := func() {
 		_ = admin.ForEach(asked, func(addr string) error {
 			ended := adminapi.Turn{ID: turn.ID, End: true}
-			return m.PostOrder(context.WithoutCancel(ctx), admin.LookTimeout, 0, addr, adminapi.TurnPath, ended, nil)
+			return m.PostOrder(context.WithoutCancel(ctx), admin.LookTime(ctx), 0, addr, adminapi.TurnPath, ended, nil)
 		})
 		asked = nil
 	}
@@ -52,7 +52,7 @@ func inTurn(ctx context.Context, m *moves.Mover, needed int, step func(context.C
 				continue
 			}
 			asked = append(asked, p.Addr)
-			err := m.PostOrder(ctx, admin.LookTimeout, 0, p.Addr, adminapi.TurnPath, turn, nil)
+			err := m.PostOrder(ctx, admin.LookTime(ctx), 0, p.Addr, adminapi.TurnPath, turn, nil)
 			if admin.RefusedWith(err, http.StatusConflict) {
 				end()
 				return err

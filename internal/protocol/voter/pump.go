@@ -187,6 +187,6 @@ func (m *member) answerReads() {
 	m.rounds.answerReads()
 	// Being ready invites the next fault, and a roll call would not yet trust a damaged disk.
 	if !m.maintenance.damaged {
-		m.readiness.answer()
+		m.readiness.answer(m.writer.durable.Index)
 	}
 }

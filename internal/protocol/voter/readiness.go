@@ -19,7 +19,9 @@ type readiness struct {
 type readyCheck struct {
 	waiting  []func(error)
 	joinable bool
-	deadline timers.Timer
+	// needsStored makes it wait until this voter's own disk has the entry at index.
+	needsStored bool
+	deadline    timers.Timer
 	// number names its ReadIndex, and index is the answer. Each is 0 until then.
 	number, index uint64
 	term          uint64 // in which it was asked
@@ -92,9 +94,9 @@ func (r *readiness) confirm(number, index uint64) {
 	}
 }
 
-func (r *readiness) answer() {
+func (r *readiness) answer(stored uint64) {
 	r.checks = slices.DeleteFunc(r.checks, func(c *readyCheck) bool {
-		confirmed := r.confirmed(c.index)
+		confirmed := r.confirmed(c.index) && (!c.needsStored || stored >= c.index)
 		if confirmed {
 			c.done(nil)
 		}

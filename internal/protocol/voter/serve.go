@@ -71,17 +71,25 @@ func (v *Voter) certainRefusal() *Refusal {
 // can be frozen between any two instructions.
 func (v *Voter) Ready(now time.Duration, done func(error)) { v.confirm(now, nil, done) }
 
+// UpToDate is Ready, but also needs this voter to have stored all that was committed before the call.
+// A follower applies entries before its own disk has them, so one with a slow disk can be ready and far behind.
+func (v *Voter) UpToDate(now time.Duration, done func(error)) {
+	if check := v.confirm(now, nil, done); check != nil {
+		check.needsStored = true
+	}
+}
+
 // confirm is a linearizable read by any voter. It calls look, if that is set, once a
 // quorum has confirmed the applied state, and done once what look has found may be shown.
-func (v *Voter) confirm(now time.Duration, look func(), done func(error)) {
+func (v *Voter) confirm(now time.Duration, look func(), done func(error)) *readyCheck {
 	v.clock.Now = now
 	if m := v.member(); m != nil && m.standing() == roster.Seated && v.coordinator.finding.state == "" &&
 		!m.writer.timer.Hangs() {
-		m.readiness.add(m.notes.thenAwait(look, done))
-		return
+		return m.readiness.add(m.notes.thenAwait(look, done))
 	}
 	_, reason := v.state()
 	done(errors.New(reason))
+	return nil
 }
 
 // Export calls done with the sessions and the status as they were at an instant after this call, which a

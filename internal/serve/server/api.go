@@ -147,8 +147,12 @@ func ask[T any](ctx context.Context, s *server, timeout time.Duration, question 
 // readyz answers 200 only if a quorum has confirmed it, after the request arrived,
 // and the group is open to clients. The headers say which incarnation was confirmed.
 func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
+	check := (*voter.Voter).Ready
+	if r.URL.Query().Has(adminapi.UpToDateQuery) {
+		check = (*voter.Voter).UpToDate
+	}
 	who, err := ask(r.Context(), s, readyTimeout, func(answer func(voter.Status, error)) {
-		s.voter.Ready(s.loop.Now(), func(err error) { answer(s.voter.Status(), err) })
+		check(s.voter, s.loop.Now(), func(err error) { answer(s.voter.Status(), err) })
 	})
 	if err == nil && who.Restore.Closed {
 		err = errors.New(who.Reason)
