@@ -54,6 +54,7 @@ func (c *collector[T]) add(name, key string, options []Option, args ...any) *wri
 	command.add(name, key)
 	command.add(args...)
 	w := newWrite(command, key, options)
+	w.actFor(c.store.owner)
 	c.writes = append(c.writes, w)
 	return w
 }

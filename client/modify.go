@@ -20,8 +20,7 @@ import (
 // a handover. A TTL that it sets counts from the write. A [LookupTag] lasts as long as its
 // value, whatever becomes of Aliases. Modify returns the session as written.
 //
-// The fence is the caller's own, from its Create or Handover, and not simply
-// the one that the read finds: an owner that has been replaced gets ErrFenced.
+// It fails with ErrFenced if the session has another fence than the one given, or another owner than the store's ([Store.As]).
 func (s *Store[T]) Modify(
 	ctx context.Context, key string, fence int64, change func(*Session[T]) error,
 ) (none Session[T], err error) {

@@ -23,7 +23,8 @@ type Fencing struct {
 
 // FenceOwner shuts an owner out of every group, and has each group hand the owner's sessions to the heirs.
 // Once it has returned nil, the owner's creates, handovers to it, and other writes to its sessions fail with ErrFenced.
-// Only a handover to another owner still works. Heirs learn of their sessions from [HandedOver] events, or from [Client.List].
+// So do its writes to the heirs' sessions, if it has set [Options.Owner]. Only a handover to another owner still works.
+// Heirs learn of their sessions from [HandedOver] events, or from [Client.List].
 //
 // It returns how many sessions it knows to have been handed over, even with an error. A group that is down does not stop the others.
 // It may be repeated, and several survivors may call it at once. The error is ErrFenced if an heir has itself been

@@ -6,7 +6,7 @@ import "context"
 // options can. Only that part is sent and logged. A fence of zero suits a session that has no owner.
 // If a splice does not fit the value, the error is ErrRejected. Add [IfVersion], unless you know the value's layout without a read.
 func (s *Store[T]) Patch(ctx context.Context, key string, fence int64, options ...Option) (Stamp, error) {
-	return s.client.write(ctx, newCall([]any{"SESSION.PATCH", key, fence}), key, options)
+	return s.write(ctx, newCall([]any{"SESSION.PATCH", key, fence}), key, options)
 }
 
 // Patch adds a write like [Store.Patch].

@@ -109,7 +109,7 @@ func (p *Pipeline[T]) writeValue(ctx context.Context, tag uint64, args []any, ke
 }
 
 func (p *Pipeline[T]) write(ctx context.Context, tag uint64, call *call, key string, options []Option) {
-	f, w := p.newFlight(ctx, tag), call.asWrite(key, options)
+	f, w := p.newFlight(ctx, tag), call.asWrite(p.store.owner, key, options)
 	if len(w.aliases) == 0 {
 		call.add("ID", idOr(w.id))
 		f.launch(lasting, call)

@@ -16,6 +16,8 @@ import (
 // Raw sends commands of the Redis protocol as they are, with the client's routing, failover and bounds.
 // It is for a program that passes on the commands of others, as `muster proxy` does.
 //
+// It adds nothing to them, and so no IFOWNER for [Options.Owner].
+//
 // A command is its name and then its arguments, of which the first must be a key. The reply is in version 2
 // of the protocol, and may be an error reply, such as WRONGTYPE. An error is returned only if there is no
 // reply that tells the outcome, and it means what it does for any other call.

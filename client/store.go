@@ -70,10 +70,13 @@ type Codec[T any] struct {
 type Store[T any] struct {
 	client *Client
 	codec  Codec[T]
+	owner  string // for which it writes, if any: see ifowner.go
 }
 
 // NewStore returns a store whose values go through a codec.
-func NewStore[T any](c *Client, codec Codec[T]) *Store[T] { return &Store[T]{c, codec} }
+func NewStore[T any](c *Client, codec Codec[T]) *Store[T] {
+	return &Store[T]{c, codec, c.options.Owner}
+}
 
 // Bytes returns a store of values as they are.
 func Bytes(c *Client) *Store[[]byte] {
@@ -133,7 +136,7 @@ func (s *Store[T]) Update(ctx context.Context, key string, fence int64, value T,
 func (s *Store[T]) Handover(
 	ctx context.Context, key string, fence int64, owner string, options ...Option,
 ) (Stamp, error) {
-	return s.client.write(ctx, newCall([]any{"SESSION.HANDOVER", key, fence, owner}), key, options)
+	return s.write(ctx, newCall([]any{"SESSION.HANDOVER", key, fence, owner}), key, options)
 }
 
 // HandoverWith is Handover, and replaces the value in the same write.
@@ -145,13 +148,13 @@ func (s *Store[T]) HandoverWith(
 
 // Touch makes a session expire after ttl from now, or never if that is Forever.
 func (s *Store[T]) Touch(ctx context.Context, key string, fence int64, ttl time.Duration) (Stamp, error) {
-	return s.client.write(ctx, newCall([]any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}), key, nil)
+	return s.write(ctx, newCall([]any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}), key, nil)
 }
 
 // Delete removes a session, and so frees its aliases. Of the options it takes
 // only IfVersion and ID.
 func (s *Store[T]) Delete(ctx context.Context, key string, fence int64, options ...Option) (Stamp, error) {
-	return s.client.write(ctx, newCall([]any{"SESSION.DELETE", key, fence}), key, options)
+	return s.write(ctx, newCall([]any{"SESSION.DELETE", key, fence}), key, options)
 }
 
 func (s *Store[T]) writeValue(ctx context.Context, args []any, value T, options []Option) (Stamp, error) {
@@ -160,7 +163,7 @@ func (s *Store[T]) writeValue(ctx context.Context, args []any, value T, options 
 	if err != nil {
 		return Stamp{}, err
 	}
-	return s.client.write(ctx, call, key, options)
+	return s.write(ctx, call, key, options)
 }
 
 func (s *Store[T]) callWithValue(args []any, key string, value T) (*call, error) {

@@ -20,7 +20,8 @@ const (
 // owner is fenced. TakeOver leaves a session alone if heir returns "" or its
 // present owner, or if it changes hands meanwhile, so several survivors may
 // run it at once. heir is called for one session at a time. Hashes and lists
-// have no owner, and are left alone too.
+// have no owner, and are left alone too. A store that writes for an owner ([Store.As]) can only take sessions for
+// that owner, or give its own away.
 //
 // It returns the sessions that it handed over, with their new fences, even
 // with an error; a group that is down does not stop the others. Each is as its handover left it, or
@@ -38,7 +39,10 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 		if owner == "" || owner == info.Owner {
 			return nil
 		}
-		info, handed, err := Bytes(s.client).handOverListed(ctx, info, owner)
+		if s.owner != "" && s.owner != owner && s.owner != info.Owner {
+			return fmt.Errorf(`%w: %q cannot give %q a session of %q: use the store's As("")`, ErrRejected, s.owner, owner, info.Owner)
+		}
+		info, handed, err := Bytes(s.client).As(s.owner).handOverListed(ctx, info, owner)
 		if handed {
 			mu.Lock()
 			defer mu.Unlock()

@@ -43,7 +43,7 @@ func CancelTimer(name string) Option { return option("UNTIMER", name) }
 
 // Schedule sets and cancels timers, and keeps the value. Its options are SetTimer, CancelTimer, IfVersion and ID.
 func (s *Store[T]) Schedule(ctx context.Context, key string, fence int64, options ...Option) (Stamp, error) {
-	return s.client.write(ctx, newCall([]any{"SESSION.SCHEDULE", key, fence}), key, options)
+	return s.write(ctx, newCall([]any{"SESSION.SCHEDULE", key, fence}), key, options)
 }
 
 // Timers returns a session's timers that have yet to fire, each with what is left of After and Times. The error is ErrNotFound if there is no session.

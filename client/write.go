@@ -125,13 +125,14 @@ func milliseconds(ttl time.Duration) int64 {
 
 // write performs a command whose first argument is a session's key, exactly once.
 // It recycles the call.
-func (c *Client) write(ctx context.Context, call *call, key string, options []Option) (Stamp, error) {
-	return c.performWrite(ctx, call, call.asWrite(key, options))
+func (s *Store[T]) write(ctx context.Context, call *call, key string, options []Option) (Stamp, error) {
+	return s.client.performWrite(ctx, call, call.asWrite(s.owner, key, options))
 }
 
 // asWrite applies a write's options.
-func (c *call) asWrite(key string, options []Option) *write {
+func (c *call) asWrite(owner, key string, options []Option) *write {
 	w := newWrite(&c.command, key, options)
+	w.actFor(owner)
 	c.ownID = w.ownID(key, w.id)
 	return w
 }

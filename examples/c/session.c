@@ -130,7 +130,7 @@ int main(int argc, char **argv) {
 	 * whose reply was lost would get CONFLICT when it is sent again. */
 	for (int n = 1; n <= count; n++) {
 		id = new_id();
-		s = written(call(&c, "SESSION.UPDATE %s %lld %d IFVERSION %lld ID %s",
+		s = written(call(&c, "SESSION.UPDATE %s %lld %d IFOWNER smf-c IFVERSION %lld ID %s",
 		                 key, s.fence, n, s.version, id.text));
 		printf("wrote %d as version %lld\n", n, s.version);
 	}

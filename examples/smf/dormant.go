@@ -16,7 +16,7 @@ const (
 
 // quiet starts the timer after which a session is dormant.
 func (s *smf) quiet(ctx context.Context, subscriber string, after time.Duration) error {
-	session, err := s.owned(ctx, subscriber)
+	session, err := s.sessions.Get(ctx, sessionPrefix+subscriber)
 	if err == nil {
 		_, err = s.sessions.Schedule(ctx, session.Key, session.Fence, client.SetTimer(client.Timer{Name: inactivity, After: after}))
 	}
@@ -30,7 +30,7 @@ func (s *smf) markDormant(ctx context.Context) error {
 		Name: timerConsumer, Concurrent: true,
 		Handle: func(ctx context.Context, timer client.Event[pduSession]) error {
 			return outlast(ctx, func() error {
-				_, err := s.sessions.Patch(ctx, timer.Key, timer.Fence, client.IfVersion(timer.Version), client.Tag(stateTag, dormant))
+				_, err := s.sessions.As("").Patch(ctx, timer.Key, timer.Fence, client.IfVersion(timer.Version), client.Tag(stateTag, dormant))
 				if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrFenced) || errors.Is(err, client.ErrNotFound) {
 					return nil
 				}

@@ -16,13 +16,14 @@ import (
 
 // runInstance prints the URL of its API, and serves until ctx ends or anything fails.
 func runInstance(ctx context.Context, name, musterAddr, upfAddr string) error {
-	muster, err := client.Dial(ctx, client.Options{Addrs: []string{musterAddr}, AttemptTimeout: attemptTimeout})
+	name = fmt.Sprintf("%s-%08x", name, rand.Uint32())
+	muster, err := client.Dial(ctx, client.Options{Addrs: []string{musterAddr}, Owner: name, AttemptTimeout: attemptTimeout})
 	if err != nil {
 		return err
 	}
 	defer muster.Close()
 	s := &smf{
-		name:     fmt.Sprintf("%s-%08x", name, rand.Uint32()),
+		name:     name,
 		muster:   muster,
 		sessions: client.JSON[pduSession](muster),
 		leases:   client.Bytes(muster),

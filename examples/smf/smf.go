@@ -39,6 +39,7 @@ var (
 )
 
 // An smf is one instance. It keeps no session in memory, so it may die at any line.
+// Its client has its name as Options.Owner, so a write to another instance's session gets ErrFenced.
 type smf struct {
 	name     string // never used by another process
 	muster   *client.Client
@@ -55,7 +56,10 @@ func (s *smf) establish(ctx context.Context, subscriber string) (pduSession, err
 	if err := s.allocate(ctx, subscriber); err != nil && !errors.Is(err, client.ErrExists) {
 		return pduSession{}, err
 	}
-	session, err := s.owned(ctx, subscriber)
+	session, err := s.sessions.Get(ctx, sessionPrefix+subscriber)
+	if err == nil && session.Owner != s.name { // the store would refuse our write, but the user plane would not
+		return pduSession{}, errNotOurs
+	}
 	if err != nil || session.Value.UserPlaneSEID != 0 {
 		return session.Value, err
 	}
@@ -87,19 +91,9 @@ func (s *smf) allocate(ctx context.Context, subscriber string) error {
 	return errPoolEmpty
 }
 
-// owned reads a session of ours. Should it change hands after this, its fence
-// makes our next write fail.
-func (s *smf) owned(ctx context.Context, subscriber string) (client.Session[pduSession], error) {
-	session, err := s.sessions.Get(ctx, sessionPrefix+subscriber)
-	if err == nil && session.Owner != s.name {
-		err = errNotOurs
-	}
-	return session, err
-}
-
 // idle starts the timer after which a silent subscriber loses its session.
 func (s *smf) idle(ctx context.Context, subscriber string, timer time.Duration) error {
-	session, err := s.owned(ctx, subscriber)
+	session, err := s.sessions.Get(ctx, sessionPrefix+subscriber)
 	if err == nil {
 		_, err = s.sessions.Touch(ctx, session.Key, session.Fence, timer)
 	}
@@ -111,9 +105,6 @@ func (s *smf) sawTraffic(ctx context.Context, seid uint64) (pduSession, error) {
 	session, err := s.sessions.Lookup(ctx, seidAlias(seid))
 	if err != nil {
 		return pduSession{}, err
-	}
-	if session.Owner != s.name {
-		return pduSession{}, errNotOurs
 	}
 	_, err = s.sessions.Patch(ctx, session.Key, session.Fence, client.TTL(client.Forever), client.CancelTimer(inactivity), client.Untag(stateTag))
 	return session.Value, err

@@ -41,6 +41,9 @@ var eventMutants = []mutant{
 	{"events: a fenced owner may create", "TestRandomWithEvents", []edit{
 		{"store/session/write.go", "op.Kind == Create && s.fenced.shutOut(op.Owner, op.Key, s.now)", "false"},
 	}},
+	{"events: a fenced owner may write with its heir's fence", "TestAFencedOwnerCannotWriteWithItsHeirsFence", []edit{
+		{"store/session/write.go", "!bytes.Equal(op.IfOwner, e.owner)", "!bytes.Equal(op.IfOwner, op.IfOwner)"},
+	}},
 	{"events: a take-over trusts a cursor from before its fence", "store/session.TestATakeOverGoesInStepsAndBeginsAgainIfItsFenceWasLifted", []edit{
 		{"store/session/owners.go", "from = 0 //", "//"},
 	}},

@@ -14,6 +14,12 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
+func TestAWriteThatNamesItsOwner(t *testing.T) {
+	var b session.Batch
+	b.Add(&session.Op{Kind: session.Delete, Key: []byte("key"), Fence: 2, IfOwner: []byte("owner")})
+	golden.Check(t, "if-owner", fmt.Sprintf("level %d: %x\n", b.Level(), b.Writes()))
+}
+
 func TestWritesInALogEntry(t *testing.T) {
 	var b session.Batch
 	b.Add(&session.Op{

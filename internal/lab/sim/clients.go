@@ -26,6 +26,8 @@ type clients struct {
 	// ttls is the share of writes that set an expiry. While any session has
 	// one, most reads ride on entries, so some runs need none.
 	ttls float64
+	// named is the share of writes with a fence that name an owner too.
+	named float64
 	// ballast is the size of the large values that addBallast has saved.
 	ballast int64
 	// idleUntil stops new calls.

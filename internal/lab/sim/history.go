@@ -31,8 +31,8 @@ type Call struct {
 }
 
 func (c *Call) String() string {
-	asked := fmt.Sprintf("%v..%v kind %d %s value %q fence %d if %d ttl %v id %s", c.began, c.ended,
-		c.Op.Kind, c.Op.Key, c.Op.Value, c.Op.Fence, c.Op.IfVersion, c.Op.TTL, c.Op.ID)
+	asked := fmt.Sprintf("%v..%v kind %d %s value %q fence %d if %d owner %q ttl %v id %s", c.began, c.ended,
+		c.Op.Kind, c.Op.Key, c.Op.Value, c.Op.Fence, c.Op.IfVersion, c.Op.IfOwner, c.Op.TTL, c.Op.ID)
 	if !c.Answered {
 		return asked + " -> no answer"
 	}
@@ -80,7 +80,7 @@ func (m model) condition(op *session.Op) session.Status {
 		return session.NotFound
 	case op.Kind == session.Get:
 		return session.OK
-	case op.Fence != m.fence:
+	case op.Fence != m.fence, len(op.IfOwner) > 0 && string(op.IfOwner) != m.owner:
 		return session.Fenced
 	case op.IfVersion != 0 && op.IfVersion != m.version:
 		return session.Conflict

@@ -71,7 +71,24 @@ func (w *World) nextWrite(key int) session.Op {
 	} else if op.Kind != session.Touch && w.rng.chance(0.3) {
 		op.IfVersion = latest.Version
 	}
+	if w.clients.named > 0 && w.rng.chance(w.clients.named) {
+		op.IfOwner = w.recentOwner(key)
+	}
 	return op
+}
+
+// recentOwner returns one of the last two owners that writes have tried to give a key.
+func (w *World) recentOwner(key int) []byte {
+	var names [][]byte
+	for _, call := range slices.Backward(w.clients.calls[key]) {
+		if len(names) < 2 && (call.Op.Kind == session.Handover || call.Op.Kind == session.Create && call.Status != session.Exists) {
+			names = append(names, call.Op.Owner)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return pick(w.rng, names...)
 }
 
 // resend repeats a write long after it was answered, and expects the same answer.

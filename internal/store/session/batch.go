@@ -61,8 +61,13 @@ func (b *Batch) Writes() []byte { return b.writes }
 //	kind flags fence if-version ttl delta cursor limit   varints
 //	key owner id labels value                            each a length and bytes
 //	count key...
+//	if-owner                                             only if the flags have hasIfOwner
 func appendOp(buf []byte, op *Op) []byte {
-	buf = binfmt.AppendNumbers(buf, uint64(op.Kind), uint64(op.Flags), op.Fence, op.IfVersion,
+	flags := uint64(op.Flags)
+	if len(op.IfOwner) > 0 {
+		flags |= hasIfOwner
+	}
+	buf = binfmt.AppendNumbers(buf, uint64(op.Kind), flags, op.Fence, op.IfVersion,
 		uint64(op.TTL), uint64(op.Delta), op.Cursor, uint64(op.Limit))
 	buf = binfmt.AppendBytes(buf, op.Key)
 	buf = binfmt.AppendBytes(buf, op.Owner)
@@ -73,8 +78,14 @@ func appendOp(buf []byte, op *Op) []byte {
 	for _, key := range op.Keys {
 		buf = binfmt.AppendBytes(buf, key)
 	}
+	if len(op.IfOwner) > 0 {
+		buf = binfmt.AppendBytes(buf, op.IfOwner)
+	}
 	return buf
 }
+
+// hasIfOwner is a flag of the encoding alone. An op without it is encoded as every release has done, so its ID's arguments stay the same.
+const hasIfOwner = 1 << 20
 
 // A decoder reads the store's encodings: ops, records, and the items of snapshots and parcels.
 type decoder struct{ binfmt.Reader }
@@ -96,7 +107,7 @@ func (d *decoder) op(op *Op) (encoded []byte) {
 func (d *decoder) fields(op *Op) {
 	var v [8]uint64
 	d.Numbers(v[:])
-	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(v[0]), Flags(v[1]), v[2], v[3]
+	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(v[0]), Flags(v[1]&^hasIfOwner), v[2], v[3]
 	op.TTL, op.Delta, op.Cursor, op.Limit = time.Duration(v[4]), int64(v[5]), v[6], int(v[7])
 	op.Key = d.Bytes()
 	op.Owner = d.Bytes()
@@ -106,6 +117,10 @@ func (d *decoder) fields(op *Op) {
 	op.Keys = op.Keys[:0]
 	for n := d.Number(); n > 0 && !d.Failed(); n-- {
 		op.Keys = append(op.Keys, d.Bytes())
+	}
+	op.IfOwner = nil
+	if v[1]&hasIfOwner != 0 {
+		op.IfOwner = d.Bytes()
 	}
 }
 

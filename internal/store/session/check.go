@@ -64,7 +64,7 @@ func (op *Op) check() error {
 }
 
 func (op *Op) checkLimits() error {
-	fits := max(len(op.Key), len(op.Owner)) <= MaxKey && len(op.Value) <= MaxValue && op.TTL <= MaxTTL
+	fits := max(len(op.Key), len(op.Owner), len(op.IfOwner)) <= MaxKey && len(op.Value) <= MaxValue && op.TTL <= MaxTTL
 	return need(fits && op.Labels.areChanges(), errTooLarge)
 }
 

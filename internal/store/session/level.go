@@ -39,6 +39,9 @@ func (op *Op) Level() int {
 	if op.Flags&Selective != 0 || op.Labels.hasTimers() {
 		level = max(level, EventsLevel)
 	}
+	if len(op.IfOwner) > 0 {
+		level = max(level, IfOwnerLevel)
+	}
 	if op.Flags&Unverified != 0 {
 		level = max(level, UnverifiedLevel)
 	}

@@ -118,7 +118,7 @@ func (m *model) perform(op Op) outcome {
 			ttl = s.deadline - m.now
 		}
 		return outcome{Version: s.version, Fence: s.fence, Value: s.value, Owner: s.owner, Tags: fmt.Sprint(s.tags), TTL: ttl}
-	case op.Kind >= Set && s.owner != "", fenced && found && op.Fence != s.fence:
+	case op.Kind >= Set && s.owner != "", fenced && found && (op.Fence != s.fence || len(op.IfOwner) > 0 && string(op.IfOwner) != s.owner):
 		return outcome{Status: Fenced}
 	case found && (op.Kind == Create || op.Flags&IfAbsent != 0):
 		return outcome{Status: Exists}
@@ -258,6 +258,7 @@ func (m *model) drawOf(t *rapid.T, kinds ...Kind) Op {
 	switch op.Kind {
 	case Update, Handover, Touch, Delete:
 		op.Fence = rapid.SampledFrom([]uint64{s.fence, s.fence, s.fence + 1}).Draw(t, "fence")
+		op.IfOwner = pick("if owner", "", "", "smf1", "smf2")
 		op.IfVersion = rapid.SampledFrom([]uint64{0, s.version, s.version + 1}).Draw(t, "version")
 		if op.Kind == Touch {
 			op.Flags = 0

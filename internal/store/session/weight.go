@@ -127,7 +127,7 @@ func (op *Op) growth() int {
 }
 
 func (op *Op) size() int {
-	size := len(op.Key) + len(op.Value) + len(op.Owner) + len(op.ID) + len(op.Labels)
+	size := len(op.Key) + len(op.Value) + len(op.Owner) + len(op.IfOwner) + len(op.ID) + len(op.Labels)
 	for _, key := range op.Keys {
 		size += len(key)
 	}

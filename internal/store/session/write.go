@@ -1,6 +1,9 @@
 package session
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+)
 
 // run performs an op that has been admitted.
 func (s *Store) run(op *Op, res *Result) Status {
@@ -41,7 +44,26 @@ func (s *Store) admits(e *entry, op *Op) Status {
 	return OK
 }
 
+// IfOwnerLevel is the feature level of a write that has IfOwner.
+const IfOwnerLevel = SeventhLevel
+
+// HasIfOwner reports whether a write has that condition, or any of its parts does.
+func (op *Op) HasIfOwner() bool {
+	if op.Kind == Atomic {
+		for _, part := range op.Parts() {
+			if part.HasIfOwner() {
+				return true
+			}
+		}
+	}
+	return len(op.IfOwner) > 0
+}
+
+// heldBy reports whether a write comes from the session's owner. Anyone can read the fence, so only IfOwner shows who is writing.
 func (e *entry) heldBy(op *Op) bool {
+	if len(op.IfOwner) > 0 && !bytes.Equal(op.IfOwner, e.owner) {
+		return false
+	}
 	return op.Fence == e.fence || op.Kind == Patch && op.Fence == 0 && len(e.owner) == 0
 }
 

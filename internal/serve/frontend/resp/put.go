@@ -14,7 +14,7 @@ func parseErase(c *Call, op *session.Op) {
 
 func parsePatch(c *Call, op *session.Op) {
 	op.Key, op.Fence = c.Key(), c.fence()
-	c.writeOptions(op, withSplices|withIfVersion|withTTL|withLabels|withUnlabels|withDigest)
+	c.writeOptions(op, withSplices|withIfOwner|withIfVersion|withTTL|withLabels|withUnlabels|withDigest)
 }
 
 func (c *Call) splice(op *session.Op) {

@@ -14,6 +14,7 @@ const (
 	withID options = 1 << iota
 	withTTL
 	withIfVersion
+	withIfOwner
 	withValue
 	withPresence // IFABSENT and IFPRESENT, in place of IFVERSION
 	withDigest
@@ -42,6 +43,8 @@ func (c *Call) writeOptions(op *session.Op, allowed options) {
 			op.TTL = c.sessionTTL()
 		case once(withIfVersion, "IFVERSION"):
 			op.IfVersion = c.positive("a version")
+		case once(withIfOwner, "IFOWNER"):
+			op.IfOwner = c.Name("an owner")
 		case once(withValue, "VALUE"):
 			op.Value, op.Flags = c.value(), session.WithValue
 		case allowed&withPresence != 0 && once(withIfVersion, "IFABSENT"):
@@ -83,22 +86,22 @@ func parseCreate(c *Call, op *session.Op) {
 
 func parseUpdate(c *Call, op *session.Op) {
 	op.Key, op.Fence, op.Value = c.Key(), c.fence(), c.value()
-	c.writeOptions(op, withIfVersion|withTTL|withLabels|withUnlabels)
+	c.writeOptions(op, withIfOwner|withIfVersion|withTTL|withLabels|withUnlabels)
 }
 
 func parseHandover(c *Call, op *session.Op) {
 	op.Key, op.Fence, op.Owner = c.Key(), c.fence(), c.Name("an owner")
-	c.writeOptions(op, withIfVersion|withValue|withTTL|withLabels|withUnlabels)
+	c.writeOptions(op, withIfOwner|withIfVersion|withValue|withTTL|withLabels|withUnlabels)
 }
 
 func parseTouch(c *Call, op *session.Op) {
 	op.Key, op.Fence, op.TTL = c.Key(), c.fence(), c.sessionTTL()
-	c.writeOptions(op, 0)
+	c.writeOptions(op, withIfOwner)
 }
 
 func parseDelete(c *Call, op *session.Op) {
 	op.Key, op.Fence = c.Key(), c.fence()
-	c.writeOptions(op, withIfVersion)
+	c.writeOptions(op, withIfOwner|withIfVersion)
 }
 
 func parseDescribe(c *Call, op *session.Op) {

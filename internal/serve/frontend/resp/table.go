@@ -59,12 +59,12 @@ func Commands() map[string]*Command {
 	op("SESSION.CREATE", -4, "key owner value [TTL ms] [label]... [ID id]",
 		session.Create, parseCreate, replyWritten)
 	op("SESSION.GET", 2, "key", session.Get, parseKey, replySession)
-	op("SESSION.UPDATE", -4, "key fence value [IFVERSION v] [TTL ms] [label]... [ID id]",
+	op("SESSION.UPDATE", -4, "key fence value [IFOWNER owner] [IFVERSION v] [TTL ms] [label]... [ID id]",
 		session.Update, parseUpdate, replyWritten)
-	op("SESSION.HANDOVER", -4, "key fence new-owner [IFVERSION v] [VALUE value] [TTL ms] [label]... [ID id]",
+	op("SESSION.HANDOVER", -4, "key fence new-owner [IFOWNER owner] [IFVERSION v] [VALUE value] [TTL ms] [label]... [ID id]",
 		session.Handover, parseHandover, replyWritten)
-	op("SESSION.TOUCH", -4, "key fence ttl_ms [ID id]", session.Touch, parseTouch, replyWritten)
-	op("SESSION.DELETE", -3, "key fence [IFVERSION v] [ID id]", session.Delete, parseDelete, replyWritten)
+	op("SESSION.TOUCH", -4, "key fence ttl_ms [IFOWNER owner] [ID id]", session.Touch, parseTouch, replyWritten)
+	op("SESSION.DELETE", -3, "key fence [IFOWNER owner] [IFVERSION v] [ID id]", session.Delete, parseDelete, replyWritten)
 	op("SESSION.DESCRIBE", -2, "key [ALIAS alias]", session.Get, parseDescribe, replyDescription)
 	op("SESSION.LIST", -3, "anchor cursor [OWNER owner] [TAG name value]... [COUNT n]", session.Scan, parseList, replyList)
 
@@ -72,7 +72,7 @@ func Commands() map[string]*Command {
 	const digestedID = "[ID id] [DIGEST digest]"
 	op("SESSION.PUT", -3, "key value [IFVERSION v | IFABSENT | IFPRESENT] [TTL ms] [label]... "+digestedID, session.Put, parsePut, replyPut)
 	op("SESSION.REMOVE", -2, "key [IFVERSION v] "+digestedID, session.Erase, parseErase, replyVersion)
-	op("SESSION.PATCH", -3, "key fence [SPLICE offset length bytes]... [IFVERSION v] [TTL ms] [label]... "+digestedID,
+	op("SESSION.PATCH", -3, "key fence [SPLICE offset length bytes]... [IFOWNER owner] [IFVERSION v] [TTL ms] [label]... "+digestedID,
 		session.Patch, parsePatch, replyWritten)
 	const search = "anchor cursor [PREFIX prefix] [OWNER owner] [WHERE filter]"
 	op("SESSION.FIND", -3, search+" [COUNT n] [WITHVALUES]", session.Find, parseFind(defaultPage), replyFind)
@@ -98,7 +98,7 @@ func Commands() map[string]*Command {
 
 	// events.go, timers.go and owners.go
 	addEventCommands(byName)
-	op("SESSION.SCHEDULE", -3, "key fence [IFVERSION v] "+timerEdits+" [ID id]", session.Touch, parseSchedule, replyWritten)
+	op("SESSION.SCHEDULE", -3, "key fence [IFOWNER owner] [IFVERSION v] "+timerEdits+" [ID id]", session.Touch, parseSchedule, replyWritten)
 	op("SESSION.TIMERS", 2, "key", session.ReadTimers, parseKey, replyTimers)
 	op("OWNER.FENCE", -3, "anchor owner [PREFIX prefix] [TTL ms] [HEIR new-owner]... [CURSOR cursor] [ID id]", session.FenceOwner, parseFenceOwner, replyFenced)
 	op("OWNER.UNFENCE", -3, "anchor owner [PREFIX prefix] [ID id]", session.UnfenceOwner, parseUnfenceOwner, replyInteger)

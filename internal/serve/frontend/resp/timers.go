@@ -38,7 +38,7 @@ func (c *Call) timer() {
 
 func parseSchedule(c *Call, op *session.Op) {
 	op.Key, op.Fence = c.Key(), c.fence()
-	c.writeOptions(op, withIfVersion|withTimers)
+	c.writeOptions(op, withIfOwner|withIfVersion|withTimers)
 }
 
 // replyTimers appends [[name, clock, ms, every, times], ...].
