@@ -45,6 +45,8 @@ type AliasRepair struct {
 	moving bool
 	// finished has the owners before the unfinished moves.
 	finished keyspace.Map
+	// shifted are the hash slots that changed groups while the groups were looked at. Any closed group may have had them.
+	shifted []keyspace.Range
 	// notes are the folder's, of losses whose groups may no longer show them.
 	notes []fleet.LossNote
 }
@@ -63,6 +65,7 @@ func BeginAliasRepair(ctx context.Context, c *admin.Client) (*AliasRepair, error
 		return nil, err
 	}
 	for wait := admin.NewWait(admin.CheckPatience); ; {
+		before := c.Census(ctx).Finished()
 		groups, census := c.LookAtAll(ctx), c.Census(ctx)
 		for _, g := range census.Groups[census.InService:] {
 			if mayHaveSessions(census, g.Number) { // the repair could not revoke its tokens
@@ -72,7 +75,9 @@ func BeginAliasRepair(ctx context.Context, c *admin.Client) (*AliasRepair, error
 		isDown := func(g *admin.Group) bool { return !g.Health.Serving() || g.Leader() == nil }
 		i := slices.IndexFunc(groups, func(g *admin.Group) bool { return isDown(g) && mayHaveSessions(census, g.Number) })
 		if err := census.Check(); i < 0 && err == nil {
-			return &AliasRepair{Map: census.Map, finished: census.Finished(), client: c, groups: slices.DeleteFunc(groups, isDown), moving: len(census.Frozen) > 0, notes: notes}, nil
+			a := &AliasRepair{Map: census.Map, finished: census.Finished(), client: c, groups: slices.DeleteFunc(groups, isDown), moving: len(census.Frozen) > 0, notes: notes}
+			a.shifted = keyspace.Select(a.finished.Ranges(), func(hashSlot int) bool { return !a.finished.Agrees(before, hashSlot) })
+			return a, nil
 		} else if i < 0 && !wait.Again(ctx, err) {
 			return nil, err
 		} else if i < 0 {
@@ -102,11 +107,18 @@ func (a *AliasRepair) Closed() (hashSlots []keyspace.Range) {
 			}
 		}
 	}
+	if len(hashSlots) > 0 {
+		hashSlots = append(hashSlots, a.shifted...)
+	}
 	return hashSlots
 }
 
 // ownersOf returns the group that is to own a key or an alias, and the one that is giving it away, if any.
+// For a name that has shifted, that may be any.
 func (a *AliasRepair) ownersOf(name string) []*admin.Group {
+	if keyspace.Contains(a.shifted, keyspace.HashSlot([]byte(name))) {
+		return a.groups
+	}
 	return slices.DeleteFunc(slices.Clone(a.groups), func(g *admin.Group) bool {
 		return g.Number != a.Map.OwnerOfKey([]byte(name)) && g.Number != a.finished.OwnerOfKey([]byte(name))
 	})
