@@ -17,6 +17,7 @@ var smallWitnessBounds = []check{
 	{"rivals", ""},
 	{"rivals", "LOST"},
 	{"ownership", "MOVES=1 DISASTERS=3 REDO"},
+	{"stale", ""},
 	{"bequest", "STOPS_FIRST"},
 }
 
@@ -65,6 +66,9 @@ var witnessMutants = []mutant{
 	{"a founder trusts its old reading of a missing record", check{"rivals", "LOST NO_REREAD"}, "one_era_answers"},
 	{"a founder leaves a record that a later era has taken", check{"rivals", "STRAYS_LEFT"}, "one_era_answers"},
 	{"a restart does without a dropped witness", check{"rivals", "WHOLE_SET_EXCUSES_SILENCE"}, "one_era_answers"},
+
+	{"a later log must have outgrown every record", check{"stale", "OUTGROWS_BOTH"}, "later_log_is_offered"},
+	{"whatever fits the records loses nothing", check{"stale", "FITTING_IS_LOSSLESS"}, "no_unlisted_loss"},
 
 	{"holdings forget what is gone", check{"ownership", "DISASTERS=1 ONLY_OWNED_EPOCHS"}, "one_owner"},
 	{"a parcel is sent before the freeze is settled", check{"ownership", "MOVES=1 DISASTERS=1 SENT_ON_A_TAIL"}, "one_owner"},

@@ -74,6 +74,12 @@ var eraMutants = []mutant{
 	{"eras: stale records choose a laggard", "TestStaleRecordsDoNotLetALaggardWinARecover", []edit{
 		{"protocol/evidence/witnessed.go", "return !held || ", "return true || !held || "},
 	}},
+	{"eras: a later log must have outgrown every record", "TestRecordsThatGoBackToDifferentInstantsDoNotLetALaggardWin", []edit{
+		{"protocol/evidence/witnessed.go", "return r.Fits(s.End())", "return false"},
+	}},
+	{"eras: a later log is set aside as no loss", "TestAPlanThatSetsALaterEraAsideCountsAsALoss", []edit{
+		{"protocol/orders/records.go", "case verdict.Outranked:", "case false:"},
+	}},
 	{"eras: a copy's clock counts", "TestTheClocksOfRefusedCopiesDecideNoDate", []edit{
 		{"protocol/voter/clocks.go", " && from.Boot == e.clocks.holders[from.Slot]", ""},
 	}},
