@@ -82,6 +82,8 @@ bool no_fork = true;
 bool no_trial_is_served = true;
 bool no_false_latch = true;
 bool never_replaced = true;
+bool no_refused_write_is_shown = true;
+byte refused;                /* entries whose clients were told that they had not been applied */
 
 #define KEPT     (shown & ~given_up)
 #define REAL(e)  (log[e] && !HAS(trials, era[e]))
@@ -415,6 +417,7 @@ inline step() {
 inline answer(e) {
 	require(no_fork, WITHIN(KEPT, log[e]) || WITHIN(log[e] & ~given_up, shown));
 	require(no_trial_is_served, !(log[e] & trials));
+	require(no_refused_write_is_shown, !(log[e] & refused));
 	shown = shown | log[e]
 }
 
@@ -422,6 +425,12 @@ inline check() {
 	for (t : 1 .. made) {
 		/* A leader answers what is committed and has a receipt, however long ago it was fenced. */
 		if :: commit[t] && receipt[t] -> b = MIN(commit[t], receipt[t]); answer(b) :: else fi;
+#ifdef REFUSALS
+		/* A deposed leader refuses the writes that a later term has overwritten, once that term has a receipt. */
+		for (u : 1 .. t) {
+			if :: commit[t] && receipt[t] && log[u] && !LEADS(u) && era[u] == era[t] && !HAS(log[t], u) -> refused = refused | BIT(u) :: else fi
+		}
+#endif
 #ifdef DEPOSED_USES_OWN_RECEIPT
 		for (u : t + 1 .. made) {
 			if :: receipt[t] && commit[u] && era[u] == era[t] && HAS(log[u], receipt[t]) -> b = receipt[t]; answer(b) :: else fi

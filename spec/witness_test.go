@@ -59,6 +59,7 @@ var witnessMutants = []mutant{
 	{"the last note to arrive wins", check{"witness", "SAFETY_ONLY LATEST_NOTE_WINS"}, "no_stale_answer"},
 	{"a note keeps the grants", check{"witness", "SAFETY_ONLY GRANTS_KEPT"}, "no_stale_answer"},
 	{"a deposed leader uses its own receipt", check{"witness", "SAFETY_ONLY ENTRIES=5 DEPOSED_USES_OWN_RECEIPT"}, "no_stale_answer"},
+	{"an overwritten write is refused", check{"witness", "SAFETY_ONLY OPERATOR REFUSALS"}, "no_refused_write_is_shown"},
 	{"any descendant fits", check{"witness", "SAFETY_ONLY OPERATOR ANY_DESCENDANT"}, "no_trial_is_served"},
 	{"only the owner's founding fits", check{"witness", "NO_GRANTS"}, "no_false_latch"},
 	{"logs rank by term alone", check{"witness", "RANKED_BY_TERM"}, "no_false_latch"},

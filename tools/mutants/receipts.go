@@ -41,8 +41,8 @@ var receiptMutants = []mutant{
 	{"a deposed leader uses its own receipt", "TestADeposedLeaderAnswersOnlyOnANoteOfItsSuccessorsTerm", []edit{
 		{receiptsFile, "storage.EntryID{Term: rs.term, Index: rs.Applied.Index}", "rs.Applied"},
 	}},
-	{"not applied needs no receipt", "TestADeposedLeaderAnswersOnlyOnANoteOfItsSuccessorsTerm", []edit{
-		{answersFile, "!as.needed() || len(requests) == 0", "true"},
+	{"an overwritten write is refused", "TestALossyRecoverAppliesNoWriteThatWasRefused", []edit{
+		{answersFile, "if len(r.Writes()) > 0 {", "if false {"},
 	}},
 	{"a founding is noted for a receipt as if it were committed", everyAnswerWaits, []edit{
 		{notesFile, " && ns.term > ns.me.Era", ""},

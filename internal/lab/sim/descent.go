@@ -9,7 +9,6 @@ import (
 
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
@@ -79,7 +78,7 @@ func (r *referee) gaveUp(era witness.Founding, at witness.Position) bool {
 }
 
 // keptCalls leaves out the calls whose answers reflect an entry that has been given up.
-// A write that an earlier attempt may have applied stays, as one with no answer.
+// A write that an earlier attempt may have applied stays, as one with no answer, even if the answer was a failure.
 func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
 	for _, c := range calls {
 		holdsIt := func(e committed) bool {
@@ -91,7 +90,7 @@ func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
 		}
 		if !c.Answered || c.group != r.world || !r.gaveUp(r.roster.Founding().Name(), c.at) {
 			kept = append(kept, c)
-		} else if c.Op.Kind.Writes() && c.Status == session.OK && (slices.ContainsFunc(r.history, holdsIt) || inFoundersLog() || r.mayHaveAdopted(c.Op.ID)) {
+		} else if c.Op.Kind.Writes() && (slices.ContainsFunc(r.history, holdsIt) || inFoundersLog() || r.mayHaveAdopted(c.Op.ID)) {
 			kept = append(kept, &Call{Op: c.Op, began: c.began, toldFence: c.Fence})
 		}
 	}

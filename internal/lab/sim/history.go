@@ -26,7 +26,8 @@ type Call struct {
 
 	began, ended time.Duration
 	origin
-	// toldFence is from an answer that a plan has given up. Its client may still quote it.
+	// toldFence is from an answer that a plan has given up. Its client may still quote it. The
+	// attempt that has survived may be an earlier one, whose fence nobody was told.
 	toldFence uint64
 }
 
@@ -173,6 +174,13 @@ func (m model) explains(open, later []*Call, tried map[deadEnd]bool) bool {
 		for i, c := range open {
 			if ok, next := m.step(c); c.Answered == answered && ok && next != m && next.explains(without(i), later, tried) {
 				return true
+			}
+			if !answered && c.toldFence != 0 {
+				untold := *c
+				untold.Fence = 0
+				if ok, next := m.step(&untold); ok && next != m && next.explains(without(i), later, tried) {
+					return true
+				}
 			}
 		}
 	}

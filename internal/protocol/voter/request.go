@@ -31,8 +31,8 @@ type Request struct {
 
 	deadline timers.Timer
 	tooLate  time.Duration // see longestWait; zero if it only reads
-	// lost means that it was in a round which will never commit, and is back in the queue
-	// only to be refused. It is not proposed again, since its ID may be forgotten by now.
+	// lost means that it only reads, was in a round which will never commit, and is back in the queue
+	// only to be refused. In a new round it could see its connection's later writes.
 	lost bool
 	// misjudged means that it was screened before this process had its group's store.
 	misjudged bool
@@ -108,7 +108,7 @@ func (q *queue) push(r *Request) {
 	q.operations += r.Len()
 }
 
-// pushLost puts the requests of lost rounds ahead of those that arrived after them.
+// pushLost puts the reads of lost rounds ahead of those that arrived after them.
 func (q *queue) pushLost(requests []*Request) {
 	for _, r := range requests {
 		r.lost = true

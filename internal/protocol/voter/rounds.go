@@ -116,7 +116,7 @@ func (rs *rounds) failAll(reason string) {
 }
 
 // loseBefore ends the rounds of earlier terms, when the first entry of a term is applied, and
-// returns their requests. None of those will ever be applied: terms never fall along
+// returns their requests. This era will apply none of those: terms never fall along
 // the log, and this member has applied every earlier entry since they were proposed.
 // (A snapshot skips entries, and so gives up all rounds first.)
 func (rs *rounds) loseBefore(term uint64) (lost []*Request) {
