@@ -47,6 +47,12 @@ var eraMutants = []mutant{
 	{"disks: a live log is never reread", "TestDamageToEachRunningVotersLogInTurnLosesNothing", []edit{
 		{"protocol/voter/member.go", "m.writer.scrub()", ""},
 	}},
+	{"disks: a log's stamp is not read", "TestAWitnessLatchesIfThreeOfItsLogsLoseTheirEndsAfterAPowerCut", []edit{
+		{"store/storage/logscan.go", "s.stamp.endOf(seg)", "seg.end"},
+	}},
+	{"disks: a log's stamp is not synced", "TestAWitnessLatchesIfThreeOfItsLogsLoseTheirEndsAfterAPowerCut", []edit{
+		{"protocol/voter/member.go", "m.writer.syncStamp()", ""},
+	}},
 	{"ids: an absent slot counts as an old build", "TestARecoverWithoutTwoSlotsStillRefusesALostID", []edit{
 		{"protocol/voter/level.go", "!voter.IsAbsent() && voter.Level < level", "voter.Level < level"},
 	}},

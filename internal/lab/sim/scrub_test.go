@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"path"
 	"testing"
 	"time"
 )
@@ -27,5 +28,42 @@ func TestDamageToEachRunningVotersLogInTurnLosesNothing(t *testing.T) {
 		}
 		restartAll(five)
 		kept()
+	})
+}
+
+// The log's last seconds are idle, so the stamps have been synced. Nothing else vouches for a witness's disks.
+func TestAWitnessLatchesIfThreeOfItsLogsLoseTheirEndsAfterAPowerCut(t *testing.T) {
+	scenario(t, func(w *World) {
+		data := atRestWithWitnesses(w, 1)
+		x := w.Witnesses[0].World
+		x.SegmentBytes = 1 << 20
+		five := x.Processes()
+		restartAll(five)
+		seated(x, five...)
+		save(w, "before")
+		kill(five[3:]...)
+		ends := map[string]int{}
+		for _, p := range five[:3] {
+			for _, file := range p.Dir.Files() {
+				if path.Ext(file) == ".open" {
+					ends[file] = len(bytes.TrimRight(p.Dir.Read(file), "\x00")) - 8 // without the next record's marker
+				}
+			}
+		}
+		save(w, "saved")
+		kill(data...)
+		w.Run(3 * second)
+		for _, p := range five[:3] {
+			p.Dir.PowerCut()
+			for _, file := range p.Dir.Files() {
+				if end, found := ends[file]; found {
+					p.Dir.Truncate(file, end)
+				}
+			}
+		}
+		restartAll(five)
+		latched(x, five[0], "empty or damaged")
+		x.Excuse() // its recover gives up the lost entries
+		restartAll(data)
 	})
 }

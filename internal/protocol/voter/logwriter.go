@@ -55,9 +55,9 @@ type logWriter struct {
 	// changes counts the configuration entries since then, with those of a log that was kept.
 	changes int
 
-	timer                    timers.Writes
-	nextPathCheck, nextScrub timers.Timer
-	scrubbing                bool
+	timer                                   timers.Writes
+	nextPathCheck, nextScrub, nextStampSync timers.Timer
+	scrubbing, syncingStamp                 bool
 }
 
 // A write is one record, or a snapshot and one record, and what waits for it.
@@ -199,6 +199,15 @@ func (w *logWriter) scrub() {
 	}
 	w.scrubbing, w.nextScrub = true, w.clock.NextScrub()
 	w.out.Jobs = append(w.out.Jobs, &Job{node: w.node, Background: true, Run: w.own.Scrub, then: func() { w.scrubbing = false }})
+}
+
+// syncStamp bounds the records whose loss could pass for a torn write after a power cut. No append waits for it.
+func (w *logWriter) syncStamp() {
+	if w.syncingStamp || !w.own.HasUnsyncedStamp() || !w.nextStampSync.Over() {
+		return
+	}
+	w.syncingStamp, w.nextStampSync = true, w.clock.NextStampSync()
+	w.out.Jobs = append(w.out.Jobs, &Job{node: w.node, Background: true, Run: w.own.SyncStamp, then: func() { w.syncingStamp = false }})
 }
 
 // flush hands all that has gathered to a Job, unless one is under way. A reset

@@ -65,6 +65,7 @@ func (c *Clock) NextNameReview() Timer     { return c.after(c.Timing.Heartbeat /
 func (c *Clock) NextGreeting() Timer       { return c.after(c.Timing.Greet) }
 func (c *Clock) NextReprobe() Timer        { return c.after(c.Timing.Reprobe) }
 func (c *Clock) NextScrub() Timer          { return c.after(4 * c.Timing.PathCheck) }
+func (c *Clock) NextStampSync() Timer      { return c.after(c.Timing.PathCheck) }
 func (c *Clock) NextPathCheck() Timer      { return c.after(c.Timing.PathCheck) }
 func (c *Clock) NextLimitNotice() Timer    { return c.after(c.Timing.Progress) }
 func (c *Clock) NextProgressRecord() Timer { return c.after(c.Timing.Progress) }
