@@ -38,6 +38,7 @@ var smallBounds = []check{
 	{"rollcall", "TERMS=2"},
 	{"rollcall", "TERMS=3 UNSOUND=1"},
 	{"rollcall", "TERMS=4 UNSOUND=0"},
+	{"clocks", ""},
 }
 
 var largeBounds = []check{
@@ -70,6 +71,10 @@ var mutants = []mutant{
 	{"the promised term is not inherited", check{"rollcall", "TERM_NOT_INHERITED TERMS=4 UNSOUND=0 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"the founder is not named", check{"rollcall", "FOUNDER_NOT_NAMED"}, "one_author_a_term"},
 	{"any log may win", check{"rollcall", "ANY_LOG_WINS LOSS_ONLY"}, "no_saved_write_is_lost"},
+
+	{"an outvoted clock counts once it is silent", check{"clocks", "NO_LIMIT"}, "never_early"},
+	{"a voter's own leap counts at once", check{"clocks", "OWN_LEAP_COUNTS"}, "never_early"},
+	{"doubt goes by the median of those that answer", check{"clocks", "DOUBT_BY_MEDIAN"}, "late_is_doubted"},
 
 	// Not broken rules: these show that the stated limits are real ones.
 	{"three unsound slots", check{"rollcall", "UNSOUND=3 LOSS_ONLY"}, "no_saved_write_is_lost"},

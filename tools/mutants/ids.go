@@ -41,9 +41,6 @@ var idMutants = []mutant{
 	{"IDs: an unverified token changes the hash of arguments", "serve/frontend.TestARepeatGetsItsFirstReplyThoughItsTokensKeyIsGone", []edit{
 		{"store/session/once.go", "common.Flags &^= Unverified", ""},
 	}},
-	{"dates: a leader trusts its own clock", "TestAMinorityOfWrongClocksDecidesNoDate", []edit{
-		{"protocol/voter/clocks.go", "if now < r.expires || forExpiry && r.expires != 0 {", "if false {"},
-	}},
 	{"IDs: a restore is numbered without the witnesses", "TestARestoreOnEmptyDisksIsNumberedFromTheWitnesses", []edit{
 		{"protocol/voter/founding.go", "witnessed = f.takeover.Set.Ceilings", ""},
 	}},

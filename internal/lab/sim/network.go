@@ -31,6 +31,8 @@ type Network struct {
 	Rejecting bool
 	// firewall makes a partition refuse connections.
 	firewall bool
+	// dateLag delays the answers to questions about the time, which no trap catches.
+	dateLag time.Duration
 }
 
 // A Packet is a message in flight.
@@ -107,8 +109,12 @@ func (n *Network) send(from *Process, e message.Envelope) {
 
 func (n *Network) post(from, to *Process, m message.Message) {
 	w := n.world
-	if _, ok := m.Body.(*message.Clock); ok && w.adversary == nil { // no script is about these
-		w.After(from.lag+to.lag, Packet{From: from, To: to, Message: m}.deliver)
+	if clock, ok := m.Body.(*message.Clock); ok && w.adversary == nil {
+		lag := from.lag + to.lag
+		if clock.Date != nil {
+			lag += n.dateLag
+		}
+		w.After(lag, Packet{From: from, To: to, Message: m}.deliver)
 		return
 	}
 	packet := Packet{From: from, To: to, Message: n.overWire(m)}
