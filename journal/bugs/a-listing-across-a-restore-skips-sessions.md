@@ -17,7 +17,19 @@ Restores are now numbered, and the witnesses' ceilings keep the number. A plain 
 So without a witness's word the founder takes a random step from the log's number. Tags from the clock were also weighed, but the restore before may be any time ago, so the chance would have stayed.
 [A limit](../../docs/limits.md#a-listing-across-a-restore-that-nothing-remembers) remains. No group serves below level 4 any more, so the case without tags is gone.
 
-**Tests.** `test.TestAListingThatSpansARestoreFailsRatherThanSkipSessions`, `session.TestACursorFromBeforeARestoreIsRefused`, `proxy.TestAScanKeepsACursorsTagAndStartsAgainAfterARestore`,
+**From feature level 7 the tag has 23 bits.** "It cannot be longer" was wrong: the proxy XORs the tag into its hash of the map, which has 23. A plain `SCAN` keeps 4 bits for its count of moves, and XORs the wraps into the tag as before, multiplied by an odd number so that they do not cancel a restore's short step.
+
+- The width belongs to the restore, and not to the level. Changing it with the level would have ended every listing of a restored or resized group at `upgrade --finish`, and released proxies would have failed at once. They now fail, with an error, only after the next restore.
+- The proxy used to see a changed map in the 11 bits that no tag had. Now the group sees a wrong tag. But a voter of `edbca18c` takes a cursor of over 38 bits for the end, which would have skipped its sessions in mid-upgrade. So an empty last page behind a wide tag costs one more page, which confirms the tag.
+- Writing the proof showed a hole: witnesses that were rolled back past a restore, rather than lost, gave the next restore its tag for certain. That step is now random too, from 1 to 2,047.
+
+**The proof of what remains.** Let a restore R have given a cursor, and let no disk or record that the next founder sees have a trace of R. R could have drawn any of N tags, and the founder's inputs are the same for all N. So whatever it picks, even at random, it picks R's in at least one run of N, and a uniform choice reaches that bound.
+A tag from the clock does no better, since R's time is unknown too. N is 8,384,511 with no witnessed number. It cannot be much more: the proxy's cursor has 63 bits, less 14 for a group and 26 for a row.
+With a witnessed number the founder knows only that one number, and not whether it is current. To keep 4,095 successive tags apart it must step by less than 8,384,512 / 4,094, so N is 2,047. Giving up that guarantee would make both chances one in eight million, but would add a chance where there is none now.
+If hash slots have also moved, a changed count or hash can cancel a changed tag, with one chance in 2^23. Only cursors in the order of the keys' hashes would need no tag, and those need another index.
+
+**Tests.** `session.TestARestoreThatNothingRemembersCanShareItsTag`, `session.TestWitnessesThatWentBackPastARestoreRarelyGiveItsTag`, `session.TestAnUpgradeEndsNoListingAndTheNextRestoreEndsAll`, `proxy.TestAnEndBehindAWideTagIsBelievedOnlyIfTheGroupHasThatTag`,
+`test.TestAListingThatSpansARestoreFailsRatherThanSkipSessions`, `session.TestACursorFromBeforeARestoreIsRefused`, `proxy.TestAScanKeepsACursorsTagAndStartsAgainAfterARestore`,
 `session.TestNoRestoreHasTheTagOfTheOneBefore`, `session.TestWithWitnessesNoTagComesAgainThoughEveryDiskIsLost` and `sim.TestARestoreOnEmptyDisksIsNumberedFromTheWitnesses`.
 
 **A tester** upgraded a fleet from `6876a3c`, began a listing, and restored the fleet. The old cursor was refused, and a new listing was whole.

@@ -181,7 +181,7 @@ func (s *stage) expectCalls(want ...string) {
 	}
 }
 
-// end ends a call that is in flight. In the reply, a space stands for the end of a line.
+// end ends a call that is in flight. In the reply, a space stands for the end of a line, and a tilde for a space.
 func (s *stage) end(text, reply string, err error) {
 	s.Helper()
 	settle()
@@ -197,7 +197,7 @@ func (s *stage) end(text, reply string, err error) {
 	if c.err = err; err != nil {
 		c.reply <- nil
 	} else {
-		c.reply <- []byte(strings.ReplaceAll(reply+" ", " ", "\r\n"))
+		c.reply <- []byte(strings.NewReplacer(" ", "\r\n", "~", " ").Replace(reply + " "))
 	}
 }
 

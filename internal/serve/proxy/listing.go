@@ -107,7 +107,7 @@ func (r refusal) Error() string { return string(r) }
 
 // page returns some of a group's keys or descriptions, without the prefix, or else their count; and the next cursor.
 func (c *conn) page(anchor string, cursor uint64, q query) (f found, next uint64, err error) {
-	read, cursorBits := c.server.cfg.Fleet.ReadGroup, rowBits+tagBits
+	read, cursorBits := c.server.cfg.Fleet.ReadGroup, rowBits+session.CursorTagBits
 	if q.anchor != "" {
 		read, cursorBits = c.server.cfg.Fleet.Read, 63
 	}
@@ -307,8 +307,8 @@ func total(all []found) []byte {
 //
 //	| 0 | hash of the anchors, XOR the tag of that group's cursor (23) | index of an anchor (14) | its row (26) |
 //
-// The tag has no room of its own. If a changed hash leaves bits that pass for one, the group refuses that cursor.
-const mapBits, indexBits, rowBits, tagBits = 23, 14, session.CursorRowBits, session.CursorTagBits
+// The tag has no room of its own. A changed hash leaves a wrong one, so the group refuses that cursor.
+const mapBits, indexBits, rowBits = session.CursorTagBits, 14, session.CursorRowBits
 
 func hashOf(anchors []string) uint64 {
 	h := fnv.New64a()
@@ -357,12 +357,20 @@ func (c *conn) scanFrom(cursor uint64, q query) ([]byte, error) {
 	anchors := c.server.cfg.Fleet.Anchors()
 	hash, index, row := hashOf(anchors), cursor>>rowBits%(1<<indexBits), cursor%(1<<rowBits)
 	tag := cursor>>(indexBits+rowBits) ^ hash
-	if tag >= 1<<tagBits || tag != 0 && row == 0 || index >= uint64(len(anchors)) {
+	if tag >= 1<<mapBits || tag != 0 && row == 0 || index >= uint64(len(anchors)) {
 		index, tag, row = 0, 0, 0
 	}
 	page, next, err := c.page(anchors[index], tag<<rowBits|row, q)
 	if r, _ := errors.AsType[refusal](err); row != 0 && strings.Contains(string(r), string(resp.OldCursor)) {
 		return c.scanFrom(0, q)
+	}
+	// A voter below session.WideTagsLevel takes a wide tag for the end of its listing, so that end must be confirmed.
+	if err == nil && next == 0 && len(page.keys) == 0 && tag >= 1<<session.NarrowTagBits {
+		var first uint64
+		_, first, err = c.page(anchors[index], 0, q)
+		if err == nil && first>>rowBits != tag {
+			return c.scanFrom(0, q)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -95,10 +95,13 @@ func TestAListingWaitsForAMoveThatIsStuck(t *testing.T) {
 func TestAScanGoesThroughEveryGroupAndStartsAgainIfHashSlotsMove(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		cursor := "0"
-		step := func(call, reply string) {
+		step := func(call, reply string, refused ...string) {
 			s.Helper()
 			p := s.connect() // a cursor needs no connection
 			p.send("SCAN " + cursor)
+			for _, call := range refused {
+				s.answer("SESSION.SCAN "+call, "-"+strings.ReplaceAll(string(resp.OldCursor), " ", "~"))
+			}
 			s.answer("SESSION.SCAN "+call, reply)
 			cursor = strings.Fields(p.next())[2]
 		}
@@ -106,7 +109,8 @@ func TestAScanGoesThroughEveryGroupAndStartsAgainIfHashSlotsMove(t *testing.T) {
 		step("a 9", pageOf("0"))
 		step("b 0", pageOf("67108863"))
 		s.setAnchors("a2", "b2")
-		step("a2 0", pageOf("0"))
+		wrongTag := hashOf([]string{"a", "b"}) ^ hashOf([]string{"a2", "b2"})
+		step("a2 0", pageOf("0"), fmt.Sprint("b2 ", wrongTag<<rowBits|67108863))
 		if step("b2 0", pageOf("0")); cursor != "0" {
 			s.Errorf("the last cursor is %s", cursor)
 		}
@@ -145,7 +149,7 @@ func TestADatabaseListsOnlyItsOwnKeys(t *testing.T) {
 
 func TestAScanKeepsACursorsTagAndStartsAgainAfterARestore(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
-		p, tagged := s.connect(), fmt.Sprint(4095<<session.CursorRowBits|9)
+		p, tagged := s.connect(), fmt.Sprint((1<<session.CursorTagBits-1)<<session.CursorRowBits|9)
 		p.send("SCAN 0")
 		s.answer("SESSION.SCAN a 0", pageOf(tagged))
 		cursor := strings.Fields(p.next())[2]
@@ -162,4 +166,24 @@ func TestAScanKeepsACursorsTagAndStartsAgainAfterARestore(t *testing.T) {
 			s.Errorf("the scan gave %s, after the calls %q", got, calls)
 		}
 	})
+}
+
+func TestAnEndBehindAWideTagIsBelievedOnlyIfTheGroupHasThatTag(t *testing.T) {
+	wide := fmt.Sprint(5000<<session.CursorRowBits | 9)
+	for groupsOwn, next := range map[string]string{wide: "", "9": "SESSION.SCAN a 0"} {
+		play(t, Config{}, func(s *stage) {
+			p := s.connect()
+			p.send("SCAN 0")
+			s.answer("SESSION.SCAN a 0", pageOf(wide))
+			p.send("SCAN " + strings.Fields(p.next())[2])
+			s.answer("SESSION.SCAN a "+wide, pageOf("0"))
+			s.answer("SESSION.SCAN a 0", pageOf(groupsOwn))
+			if next != "" {
+				s.expectCalls(next)
+				return
+			}
+			p.send("SCAN " + strings.Fields(p.next())[2])
+			s.expectCalls("SESSION.SCAN b 0")
+		})
+	}
 }

@@ -293,7 +293,7 @@ func TestCursorsTellAUserNothingOfOthersTags(t *testing.T) {
 }
 
 func TestACursorFromAnotherEpochOfItsHashSlotIsStale(t *testing.T) {
-	op := Op{Kind: FindInHashSlot, Key: []byte("{a}"), Limit: 1, Cursor: 1<<movesShift | 1}
+	op := Op{Kind: FindInHashSlot, Key: []byte("{a}"), Limit: 1, Cursor: 1<<(CursorRowBits+NarrowTagBits) | 1}
 	if status := do(subscribers(4), op).Status; status != Stale {
 		t.Errorf("[search] status %d", status)
 	}

@@ -175,7 +175,7 @@ func (s *Store) addFence(owner, prefix []byte, ttl time.Duration) {
 
 // fenceOwner fences an owner, and does one step of handing its sessions over. An heir that is itself fenced makes it fail with Fenced.
 func (s *Store) fenceOwner(op *Op, res *Result) Status {
-	from, ok := s.rowOf(op.Cursor)
+	from, ok := s.rowOf(op)
 	if !ok {
 		return Conflict
 	}

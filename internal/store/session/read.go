@@ -72,7 +72,7 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 	if op.Fence == AnyAnchor && s.level >= movesLevel {
 		return s.scanUnanchored(t, op, res)
 	}
-	from, ok := s.rowOf(op.Cursor)
+	from, ok := s.rowOf(op)
 	if !ok {
 		return OldCursor
 	}

@@ -5,20 +5,29 @@ package session
 //
 //	| moves | the cursor of cursor.go |
 //
-// How often that count has wrapped is XORed into the cursor's tag.
+// The count has the bits that the tag leaves. How often it has wrapped is XORed into the tag.
 const (
-	movesShift = CursorRowBits + CursorTagBits
 	// plainCursorBits is what a JavaScript number holds exactly.
 	plainCursorBits = 53
-	// movesModulus is a prime, since the sizes of moves are often powers of two.
-	movesModulus = 32749
 	// movesLevel is the feature level from which cursors have that count. An older build would take one for the scan's end.
 	movesLevel = 5
 	// lapsLevel is the one from which they have its wraps.
 	lapsLevel = 6
 )
 
-var _ [1<<(plainCursorBits-movesShift) - movesModulus]struct{} // every count fits
+// A countLayout says how a count shares a cursor with a tag.
+type countLayout struct {
+	tagBits int
+	modulus uint64
+	// scatter multiplies the wraps. It is odd, so different wraps stay different.
+	scatter uint64
+}
+
+var (
+	besideNarrowTag = countLayout{NarrowTagBits, 32749, 1}
+	// This count wraps often. Scattered, a few wraps do not make up for the short step to the next restore's tag.
+	besideWideTag = countLayout{CursorTagBits, 1 << (plainCursorBits - CursorRowBits - CursorTagBits), 5184443}
+)
 
 // scanUnanchored is scan for a plain SCAN. It returns Stale if hash slots have moved since the first page, or are moving.
 func (s *Store) scanUnanchored(t *table, op *Op, res *Result) Status {
@@ -30,11 +39,15 @@ func (s *Store) scanUnanchored(t *table, op *Op, res *Result) Status {
 
 // scanWhile is scan with a cursor that carries a count. It returns Stale if that has changed since the first page.
 func (s *Store) scanWhile(count uint64, t *table, op *Op, res *Result) Status {
-	page, laps := *op, uint64(0)
-	if s.level >= lapsLevel {
-		laps = count / movesModulus % (1 << CursorTagBits) << CursorRowBits
+	page, laps, layout := *op, uint64(0), besideNarrowTag
+	if s.hasWideTag() {
+		layout = besideWideTag
 	}
-	count %= movesModulus
+	if s.level >= lapsLevel {
+		laps = count / layout.modulus * layout.scatter % (1 << layout.tagBits) << CursorRowBits
+	}
+	count %= layout.modulus
+	movesShift := CursorRowBits + layout.tagBits
 	if op.Cursor != 0 && op.Cursor < 1<<plainCursorBits {
 		if op.Cursor>>movesShift != count {
 			return Stale

@@ -33,27 +33,37 @@ func TestAPlainScanIsRefusedAcrossAMove(t *testing.T) {
 }
 
 // scanAcross returns how a plain scan goes on once one hash slot of another group has moved so many times.
-func scanAcross(moves uint32) (old, fresh Status) {
+func scanAcross(layout countLayout, moves uint64) (old, fresh Status) {
 	s := New()
 	s.RaiseLevel(NewestLevel)
+	if layout == besideWideTag {
+		s.NumberRestore(0, 1)
+	}
 	set(s, []byte("{b}1"), 1)
 	set(s, []byte("{b}2"), 1)
 	page := func(cursor uint64) Result { return do(s, Op{Kind: Scan, Fence: AnyAnchor, Limit: 1, Cursor: cursor}) }
 	first, last := page(0), keyspace.HashSlots-1
-	s.moves.ownership = &keyspace.Ownership{Map: keyspace.Even(2).With(keyspace.Range{First: last, Last: last, Group: 1, Epoch: moves})}
+	s.moves.ownership = &keyspace.Ownership{Map: keyspace.Even(2).With(keyspace.Range{First: last, Last: last, Group: 1, Epoch: uint32(moves)})}
+	if page(0).Cursor >= 1<<plainCursorBits {
+		panic("JavaScript cannot hold the cursor")
+	}
 	return page(first.Cursor).Status, page(page(0).Cursor).Status
 }
 
 func TestAPlainScanIsRefusedWhenItsCountOfMovesWraps(t *testing.T) {
-	for _, laps := range []uint32{1, 2, 1000, cursorTags} {
-		if old, fresh := scanAcross(laps * movesModulus); old != Stale || fresh != OK {
-			t.Errorf("after %d laps an old cursor gave %v, and a new one %v", laps, old, fresh)
+	for _, layout := range []countLayout{besideNarrowTag, besideWideTag} {
+		for _, moves := range []uint64{1, layout.modulus - 1, layout.modulus, 2 * layout.modulus, 1000 * layout.modulus, (1<<layout.tagBits - 1) * layout.modulus} {
+			if old, fresh := scanAcross(layout, moves); old != Stale || fresh != OK {
+				t.Errorf("with %v, after %d moves an old cursor gave %v, and a new one %v", layout, moves, old, fresh)
+			}
 		}
 	}
 }
 
 func TestAPlainScansCursorFitsAgainOnceAllItsBitsHaveWrapped(t *testing.T) {
-	if old, _ := scanAcross(movesModulus << CursorTagBits); old != OK {
-		t.Errorf("it gave %v", old)
+	for _, layout := range []countLayout{besideNarrowTag, besideWideTag} {
+		if old, _ := scanAcross(layout, layout.modulus<<layout.tagBits); old != OK {
+			t.Errorf("with %v it gave %v", layout, old)
+		}
 	}
 }
