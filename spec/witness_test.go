@@ -14,6 +14,7 @@ var smallWitnessBounds = []check{
 	{"ownership", "MOVES=2 DISASTERS=1"},
 	{"parcel", ""},
 	{"pledge", ""},
+	{"salvage", ""},
 	{"rivals", ""},
 	{"rivals", "LOST"},
 	{"ownership", "MOVES=1 DISASTERS=3 REDO"},
@@ -70,6 +71,9 @@ var witnessMutants = []mutant{
 
 	{"a later log must have outgrown every record", check{"stale", "OUTGROWS_BOTH"}, "later_log_is_offered"},
 	{"whatever fits the records loses nothing", check{"stale", "FITTING_IS_LOSSLESS"}, "no_unlisted_loss"},
+	{"a founder does without its salvage", check{"salvage", "FOUNDED_WITHOUT_PIECES"}, "kept_or_given_up"},
+	{"a copy is set aside before it is taken", check{"salvage", "HOLDER_FIRST"}, "kept_or_given_up"},
+	{"a hash slot starts empty unasked", check{"salvage", "EMPTY_UNASKED"}, "kept_or_given_up"},
 
 	{"holdings forget what is gone", check{"ownership", "DISASTERS=1 ONLY_OWNED_EPOCHS"}, "one_owner"},
 	{"a parcel is sent before the freeze is settled", check{"ownership", "MOVES=1 DISASTERS=1 SENT_ON_A_TAIL"}, "one_owner"},

@@ -18,13 +18,10 @@ import (
 // stream, in place of a folder, means standard output or input.
 const stream = "-"
 
-type backupCmd struct {
-	fleetFlag
-	To        string        `required:"" placeholder:"FOLDER" help:"Where to write the backup: a new or empty folder, or - for one stream on standard output."`
-	Keep      int           `nonzero:"" placeholder:"N" help:"Afterwards delete all but the newest N backups of this fleet in the folders beside that one."`
-	Recipient []string      `xor:"encryption" placeholder:"AGE-KEY" help:"Encrypt the sessions for this age public key. It may be repeated. Without one, the backup is not encrypted."`
-	MaxRate   float64       `default:"200" placeholder:"MIB" help:"The most MiB a second to take from the fleet (default: ${default})."`
-	Timeout   time.Duration `default:"30s" help:"How long to wait for a group that does not answer (default: ${default})."`
+// destinationFlags are embedded by the subcommands that write sessions to files.
+type destinationFlags struct {
+	To        string   `required:"" placeholder:"FOLDER" help:"Where to write it: a new or empty folder, or - for one stream on standard output."`
+	Recipient []string `xor:"encryption" placeholder:"AGE-KEY" help:"Encrypt the sessions for this age public key. It may be repeated. Without one, they are not encrypted."`
 
 	// Unencrypted saves keeping a key. It is off because whoever can read the backup then has every session. Turn it on
 	// if its folder is encrypted and guarded as the voters' volumes are. See journal/unsafe-defaults.md.
@@ -32,11 +29,37 @@ type backupCmd struct {
 }
 
 // checkEncryption is for a command that someone attends. A nightly job that began to fail would leave its fleet with no backup.
-func (c *backupCmd) checkEncryption(f *fleet.Config) error {
+func (c *destinationFlags) checkEncryption(f *fleet.Config) error {
 	if len(c.Recipient) > 0 || c.Unencrypted || !f.NeedsTLS(fleet.HostOf(f.Addr(0, 0))) {
 		return nil
 	}
 	return errors.New("the backup would show every session to whoever can read it: give --recipient, or accept that with --unencrypted")
+}
+
+func (c *destinationFlags) checkEncryptionIfAttended(f *fleet.Config) error {
+	if term.IsTerminal(int(os.Stdin.Fd())) && onTerminal() {
+		return c.checkEncryption(f)
+	}
+	return nil
+}
+
+func (c *destinationFlags) options() (backups.BackupOptions, error) {
+	options := backups.BackupOptions{Dir: c.To, Recipients: c.Recipient}
+	if c.To != stream {
+		return options, nil
+	} else if term.IsTerminal(int(os.Stdout.Fd())) {
+		return options, errors.New("a backup cannot go to a terminal: redirect the output, and give kubectl exec no -t")
+	}
+	options.Stream, os.Stdout = os.Stdout, os.Stderr // so that nothing which is printed can get into the stream
+	return options, nil
+}
+
+type backupCmd struct {
+	fleetFlag
+	destinationFlags
+	Keep    int           `nonzero:"" placeholder:"N" help:"Afterwards delete all but the newest N backups of this fleet in the folders beside that one."`
+	MaxRate float64       `default:"200" placeholder:"MIB" help:"The most MiB a second to take from the fleet (default: ${default})."`
+	Timeout time.Duration `default:"30s" help:"How long to wait for a group that does not answer (default: ${default})."`
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {
@@ -45,21 +68,18 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		return errors.New("--max-rate must be above zero")
 	case c.Keep < 0 || c.Keep > 0 && c.To == stream:
 		return errors.New("--keep needs a number above zero, and a folder for --to")
-	case c.To == stream && term.IsTerminal(int(os.Stdout.Fd())):
-		return errors.New("a backup cannot go to a terminal: redirect the output, and give kubectl exec no -t")
 	}
-	options := backups.BackupOptions{Dir: c.To, Recipients: c.Recipient, BytesPerSecond: c.MaxRate * (1 << 20), Patience: c.Timeout}
-	if c.To == stream {
-		options.Stream, os.Stdout = os.Stdout, os.Stderr // so that nothing which is printed can get into the stream
+	options, err := c.options()
+	if err != nil {
+		return err
 	}
+	options.BytesPerSecond, options.Patience = c.MaxRate*(1<<20), c.Timeout
 	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, "backup")
 	if err != nil {
 		return err
 	}
-	if term.IsTerminal(int(os.Stdin.Fd())) && onTerminal() {
-		if err := c.checkEncryption(f); err != nil {
-			return err
-		}
+	if err := c.checkEncryptionIfAttended(f); err != nil {
+		return err
 	}
 	if c.Keep > 0 {
 		backup.DiscardAbandoned(c.To)

@@ -137,10 +137,10 @@ func TestAnOperatorMustChooseToLeaveAProtectedFleetsBackupUnencrypted(t *testing
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := new(backupCmd).checkEncryption(f); (err != nil) != protected {
+		if err := new(destinationFlags).checkEncryption(f); (err != nil) != protected {
 			t.Errorf("%s: got %v", flags, err)
 		}
-		for _, c := range []backupCmd{{Unencrypted: true}, {Recipient: []string{"age1"}}} {
+		for _, c := range []destinationFlags{{Unencrypted: true}, {Recipient: []string{"age1"}}} {
 			if err := c.checkEncryption(f); err != nil {
 				t.Error(err)
 			}

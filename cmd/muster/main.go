@@ -37,6 +37,7 @@ type commands struct {
 	Site      siteCmd      `cmd:"" help:"Show what a zone's loss would cost; drain a zone, go on without it, or take it back."`
 	Replace   replaceCmd   `cmd:"" help:"Give a slot to another process."`
 	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
+	Salvage   salvageCmd   `cmd:"" help:"Save the sessions on latched or retired groups' disks, for a recover after a rollback."`
 	Resize    resizeCmd    `cmd:"" help:"Change the number of groups while the fleet serves."`
 	Move      moveCmd      `cmd:"" help:"Move chosen hash slots to another group."`
 	Rebalance rebalanceCmd `cmd:"" help:"Even out the voters over the hosts, while the fleet serves."`

@@ -37,12 +37,17 @@ type recoverCmd struct {
 
 	Take []string `placeholder:"CODE" help:"With --aliases, take an alias that is on two sessions from one of them. A repair that cannot tell which prints the codes."`
 
+	salvagedFlags
 	deadFlag
 	timeoutFlag
 }
 
 func (c *recoverCmd) Run(ctx context.Context) error {
 	if err := c.Dead.Check(); err != nil {
+		return err
+	}
+	files, err := c.open(ctx) // before the lock, which a salvage that feeds the stream may be holding
+	if err != nil {
 		return err
 	}
 	f, err := c.load()
@@ -74,26 +79,26 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	bounded, cancel := c.bound(ctx)
 	defer cancel()
 	client := admin.NewClient(f)
-	plan, err := c.plan(bounded, client)
+	plan, err := c.plan(bounded, client, files)
 	if err != nil {
 		return err
 	}
-	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) {
+	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) || plan.GivesUpCopies() && !c.GiveUpCopies {
 		return c.propose(client, plan)
 	}
-	if err := recovery.Recover(bounded, client, plan); err != nil {
+	if err := recovery.Recover(bounded, client, plan, files...); err != nil {
 		return err
 	}
 	if plan.Feasible()[0].Group.IsWitness() {
 		for _, g := range plan.Feasible() {
 			fmt.Printf("%s is recovered and serving.\n", admin.Title(g.Group.Number))
 		}
-		fmt.Printf("If a group stays latched, run `%s`.\n", client.Command("recover", "--all"))
+		fmt.Printf("If a group stays latched, run `%s`.\n", client.Command("recover", "--all%s", c.salvagedFlags))
 	} else {
 		c.finishGroups(ctx, client, plan, unlock)
 	}
 	if left := len(plan.Groups) - len(plan.Feasible()); left > 0 {
-		return fmt.Errorf("the plan left out %s: see `%s`", admin.Count(left, "group"), client.Command("recover", "--all"))
+		return fmt.Errorf("the plan left out %s: see `%s`", admin.Count(left, "group"), client.Command("recover", "--all%s", c.salvagedFlags))
 	}
 	return nil
 }
@@ -104,6 +109,8 @@ func (c *recoverCmd) checkFlags(f *fleet.Config) error {
 		return errors.New("a witness has no aliases, so use --aliases with --group or --all")
 	case c.ForgetRecords && c.Witness == nil && !c.All:
 		return errors.New("only a witness has records, so use --forget-records with --witness or --all")
+	case len(c.Salvaged) > 0 && (c.Witness != nil || c.Aliases):
+		return errors.New("--salvaged is for the recovery of a data group, so use it with --group or --all, and without --aliases")
 	case c.All && c.Side != "":
 		return errors.New("--side names a history of one group, so use it with --group")
 	}
@@ -165,8 +172,8 @@ func (c *recoverCmd) which() string {
 }
 
 // plan returns a plan that would recover at least one group or witness.
-func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*rescue.Plan, error) {
-	choices := recovery.Choices{Side: c.Side, ForgetRecords: c.ForgetRecords, Dead: c.Dead}
+func (c *recoverCmd) plan(ctx context.Context, client *admin.Client, files recovery.Salvages) (*rescue.Plan, error) {
+	choices := recovery.Choices{Side: c.Side, ForgetRecords: c.ForgetRecords, Dead: c.Dead, Salvaged: files}
 	if !c.All {
 		number, _ := groupOrWitness(client.Config, &c.Group, c.Witness)
 		plan, err := recovery.NewPlan(ctx, client, choices, number)
@@ -206,9 +213,12 @@ func (c *recoverCmd) propose(client *admin.Client, plan *rescue.Plan) error {
 	if c.ForgetRecords {
 		flags += " --forget-records"
 	}
-	flags += plan.MustBeDead().Flag()
+	flags += c.salvagedFlags.String() + plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {
 		return refuseUnlessDead(client.Command("recover", "%s", flags))
+	}
+	if plan.GivesUpCopies() && !c.GiveUpCopies {
+		return refuseUnlessGivenUp(client, flags)
 	}
 	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, client.Command("recover", "%s --confirm %s", flags, plan.ID))
 	if c.Confirm != "" {

@@ -20,33 +20,39 @@ type backupFlags struct {
 	Identity string `placeholder:"FILE" help:"The age identity file, if the backup is encrypted."`
 }
 
-func (f backupFlags) open(ctx context.Context) (b *backup.Backup, err error) {
+func (f backupFlags) open(ctx context.Context) (*backup.Backup, error) {
+	return backup.Only(f.openAll(ctx))
+}
+
+// openAll returns several only if they follow each other on standard input.
+func (f backupFlags) openAll(ctx context.Context) (all []*backup.Backup, err error) {
 	if f.From == stream {
-		b, err = openStandardInput(ctx)
+		all, err = openStandardInput(ctx)
 	} else {
-		b, err = backup.Open(f.From)
+		all = make([]*backup.Backup, 1)
+		all[0], err = backup.Open(f.From)
 	}
-	if err == nil && f.Identity != "" {
-		err = b.UseIdentity(f.Identity)
+	for i := 0; err == nil && f.Identity != "" && i < len(all); i++ {
+		err = all[i].UseIdentity(f.Identity)
 	}
-	return b, err
+	return all, err
 }
 
 // openStandardInput uses /var/tmp, because /tmp is often in memory.
-func openStandardInput(ctx context.Context) (*backup.Backup, error) {
+func openStandardInput(ctx context.Context) ([]*backup.Backup, error) {
 	if term.IsTerminal(int(os.Stdin.Fd())) {
-		return nil, errors.New("--from - reads a backup from standard input: redirect that, and give kubectl exec -i and no -t")
+		return nil, errors.New("the path - reads a backup from standard input: redirect that, and give kubectl exec -i and no -t")
 	}
-	var b *backup.Backup
+	var all []*backup.Backup
 	opened := make(chan error, 1)
 	go func() { // a read of a pipe cannot be interrupted
 		var err error
-		b, err = backup.OpenStream(os.Stdin, cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"))
+		all, err = backup.OpenStreams(os.Stdin, cmp.Or(os.Getenv("TMPDIR"), "/var/tmp"))
 		opened <- err
 	}()
 	select {
 	case err := <-opened:
-		return b, err
+		return all, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -67,6 +73,14 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		}
 		backups.PrintBackup(printer(), b)
 		fmt.Println("  Every checksum is sound. To check that it can be decrypted, give --identity.")
+		return nil
+	}
+	if b.IsSalvage() {
+		if _, err := b.Tally(ctx); err != nil {
+			return err
+		}
+		backups.PrintSalvage(printer(), b)
+		fmt.Println("  Every checksum and every session is sound.")
 		return nil
 	}
 	meter := newMeter()

@@ -12,4 +12,4 @@
 
 **Cost.** If hash slots come back to a group from two others, neither parcel's deed has them all. `recover` signs a whole one as it ends. If it is killed just before that, `status` names `move --finish`.
 
-**Test.** `TestRoundTripsThatAreCutShortLeaveTrueDeeds`. The tester's script (in `journal/scripts` of `edbca18c`) passes.
+**Test.** `TestExchangesThatAreCutShortLeaveTrueDeeds`. The tester's script (in `journal/scripts` of `edbca18c`) passes.

@@ -13,7 +13,8 @@
 **What failed.** At first a command that ended between the two foundings lost those sessions as before. An independent tester of the fixes (a model) showed that one voter's restart was enough.
 Now the empty parcel skips an epoch, by which the next plan knows it. The tester's idea, a parcel with no lineage, would also match a hash slot that had been served empty.
 
-**What remains.** That plan needs the first group to serve, and the other's records to show its epoch. Otherwise the empty hash slot stays with the other group. No model covers this.
+That plan needed the first group to serve, and the other's records to show its epoch, so two ways to lose the sessions stayed.
 
-**Test.** `TestARollbackAcrossAnExchangeOfHashSlotsKeepsBothSidesSessions`, `TestAHashSlotHasOneOwnerThoughItsRoundTripIsCutShort`, `TestTheNextPlanFinishesAnInterruptedRoundTrip`, and on real processes `TestOneRecoveryKeepsTheSessionsOfHashSlotsThatMovedInACircle`.
-Three real groups were also rolled back 21 times across two to six random moves. Four plans had round trips, and no key was lost.
+**The second fix** deletes the round trip. The first group is [brought its copy](a-rollback-across-two-moves-lost-sessions.md#salvage), and freezes what it has for the other. No parcel is ever empty, so the command can end anywhere.
+
+**Test.** `TestARollbackAcrossAnExchangeOfHashSlotsKeepsBothSidesSessions`, `TestTheNextPlanFinishesAnInterruptedExchange`, `TestAnInterruptedExchangeLosesNothingThoughItsFirstGroupStopsAgain`, and on real processes `TestOneRecoveryKeepsTheSessionsOfHashSlotsThatMovedInACircle`.

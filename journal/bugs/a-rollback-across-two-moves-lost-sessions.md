@@ -14,7 +14,7 @@ Two commands that planned from different disks can still make two senders. The t
 
 **Cost.** A plan for one group reads more logs. The grant has a new field, which only voters of level 6 are sent. `spec/ownership.pml` models only the redo of a last move.
 
-**What remains.**
+**What that left.**
 
 | case | what was tried, on paper |
 |---|---|
@@ -24,3 +24,28 @@ Two commands that planned from different disks can still make two senders. The t
 | The hash slot was frozen in a second move | Sending the older copy beside that move's empty parcel. The target cannot tell which to install |
 
 **Test.** `TestARollbackAcrossTwoMovesOfAHashSlotKeepsItsSessions`, `TestARollbackAcrossAMoveThereAndBackKeepsItsSessions`, `TestOnlyTheLatestCopyOfAHashSlotIsSentAgain`, and on real processes `TestRecoveriesOneByOneKeepTheOnlyCopyOfHashSlotsThatMovedTwice`.
+
+## Salvage
+
+Those four cases, and an interrupted exchange, lost 99 of 300 keys, 20 of 40 and 20 of 40 in three scripts. Every attempt had replayed the *ownership*, so each case needed another protocol. Only the *contents* are wanted.
+
+| option | outcome |
+|---|---|
+| Make a backup from the stopped logs, and `restore` it | A sketch of 60 lines lost nothing in all three scripts. But a restore covers the whole fleet. Healthy groups must be stopped before they are read, and stay stopped, which nothing could enforce. Every fence changes |
+| Restore only the latched groups | On paper. The floor of alias tokens must be one for the fleet, and a closed group throws away a healthy source's parcel |
+| Found the group empty and closed, and then load through its log | On paper. It needs a new op and a state that outlasts the command. A hash slot that the records show as frozen is packed by the founding, so it would leave empty |
+| **Send the copy to the founder first, and have the founding load it** | Chosen. It is atomic with the founding, comes before any packing, leaves nothing new in a log, and touches no group that serves |
+
+The command reads the copy from the process whose log wins that group's survey, so `recover --all` needs no file in most cases. The price is an order among the foundings: a group that has a copy for another goes last, unless it freezes that.
+A file is needed for a retired group, for groups that are recovered one by one in the wrong order, and for an exchange in which no move can be made again. `muster salvage` writes it in a backup's format.
+
+A plan that may give up a copy needs `--give-up-copies`. Whether a group may have one follows from its record, which knows every hash slot that has left it.
+A group that was recovered a moment ago serves, and has set its copy aside. Its aliases stay closed until every group serves, which is how the owner's plan knows to ask.
+
+**Cost.** Salvaged sessions get new versions and fences, since no backup shows the old ones. That now holds for one side of an exchange too. The founder holds them twice until it has founded.
+A group with empty disks that got hash slots in a shrink now needs the flag, since nothing shows that no snapshot of the retired group exists.
+
+**Limit.** A copy cannot be added to a hash slot that has since served empty: a key that is absent there may have been deleted by a client.
+
+**Test.** In the simulator `TestARollbackDuringASecondMoveKeepsTheOnlySessions`, `TestAGroupThatIsBeingRetiredGetsItsSessionsBack`, `TestNoPlanGivesUpACopyWithoutSayingSo` and the others of their file. The scripts became `TestARollbackWithARebuiltWitnessKeepsAMovesSessions`,
+`TestARollbackAcrossAShrinkKeepsTheRetiredGroupsSessionsAndAHealthyGroupsLaterWrites` and `TestAnInterruptedRecoveryOfAnExchangeKeepsHashSlotsThatMovedTwice`. `spec/salvage.pml` has the order of the foundings.

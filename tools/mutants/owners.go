@@ -66,7 +66,7 @@ var ownerMutants = []mutant{
 		{"protocol/voter/relist.go", "c.timer.HoldsUpAMove(len(l.Sessions.Incoming()) > 0)", "false"},
 	}},
 	{"owners: a recover believes its log", "TestAGroupThatIsOutOfReachDuringARecoveryIsNoSecondOwner", []edit{
-		{"protocol/voter/grant.go", "return state.Sessions.Adopt(want, grant.Carried...) ||", "return"},
+		{"protocol/voter/grant.go", "gaveUp = state.Sessions.Adopt(want, grant.Carried, salvaged)", "_ = want"},
 	}},
 	{"owners: a recover believes a stale order", "TestARecoverFailsIfHashSlotsHaveMovedSinceItsPlan", []edit{
 		{"protocol/orders/grant.go", "case set.Whole() && set.Served", "case false && set.Served"},

@@ -3,6 +3,7 @@ package adminapi
 import (
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -25,6 +26,13 @@ const (
 	CutHeader       = "Muster-Cut"
 	ChallengeHeader = "Muster-Challenge"
 
+	// CopyPath is BackupPath for the hash slots in its body, a list of keyspace.Range. It includes what is frozen. A process whose
+	// group has no leader answers from its own log. The cut has only HashSlots, which are all that the process has, and Last.
+	CopyPath = "/v1/salvage/copy"
+	// SalvagedPath gives a process a piece, with a "name" and an "index" in the query, for a founding whose order has that name.
+	// It may be repeated. The answer is 410 if the process lacks the earlier pieces, or its group has a leader.
+	SalvagedPath = "/v1/salvage/piece"
+
 	// BackedUpPath tells a voter that a backup of the whole fleet was completed "at" a Unix
 	// time, which is in the query. The voter only exports that as a metric, until it restarts.
 	BackedUpPath = "/v1/backed-up"
@@ -44,6 +52,8 @@ type Cut struct {
 	Births   writeid.Spans `json:"births,omitempty"`
 	// AwaitsRepair is set if the group is closed to aliases.
 	AwaitsRepair bool `json:"awaits_repair,omitzero"`
+	// Last is where the log of a copy ends.
+	Last storage.EntryID `json:"last,omitzero"`
 }
 
 const (

@@ -74,14 +74,18 @@ var planID = regexp.MustCompile(`--confirm (\w+)`)
 
 var deadFlag = regexp.MustCompile(`--dead (\S+)`)
 
-const allowWrongAliases = "--allow-wrong-aliases"
+const allowWrongAliases, giveUpCopies = "--allow-wrong-aliases", "--give-up-copies"
 
 // RunNamingTheDead is Run for an operator who, if the subcommand asks, declares dead whoever does not answer.
-// That operator also allows wrong aliases, which the last release asks for below the floor level.
+// That operator also gives up old copies, and allows wrong aliases, which the last release asks for below the floor level.
 func (f *Fleet) RunNamingTheDead(subcommand string, args ...string) (string, error) {
 	out, err := f.Run(subcommand, args...)
 	if match := deadFlag.FindStringSubmatch(out); err != nil && match != nil {
 		args = slices.Concat(args, []string{"--dead", match[1]})
+		out, err = f.Run(subcommand, args...)
+	}
+	if err != nil && strings.Contains(out, giveUpCopies) {
+		args = slices.Concat(args, []string{giveUpCopies})
 		out, err = f.Run(subcommand, args...)
 	}
 	if err != nil && strings.Contains(out, allowWrongAliases) {

@@ -46,12 +46,14 @@ type Fleet struct {
 	transits map[*World][]session.Transit
 	// carriers are the sessions that each group would have described as carrying the alias, at its last commit.
 	carriers map[*World][]string
+	// salvages has the items of each saved copy, by its name.
+	salvages map[string][]byte
 }
 
 // NewFleet makes w the first of so many groups. The hash slots begin
 // evenly divided among the first few, and the others own nothing.
 func NewFleet(w *World, first, groups int) *Fleet {
-	f := &Fleet{World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int]keyspace.Range{}, transits: map[*World][]session.Transit{}}
+	f := &Fleet{salvages: map[string][]byte{}, World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int]keyspace.Range{}, transits: map[*World][]session.Transit{}}
 	f.carriers, f.Owners, f.BatchBytes = map[*World][]string{}, f.hints, 1
 	for group := range groups {
 		if group > 0 {

@@ -77,7 +77,14 @@ func (f *Fleet) accepts(part *rescue.GroupPlan) bool {
 		return !namesWitness
 	}
 	f.tally["recover: hash slots listed as emptied"] += keyspace.Count(part.Deleted) + keyspace.Count(part.Missing)
-	empty := keyspace.Select(part.Ownership.Claims(), func(hashSlot int) bool { return part.Log.Sessions[hashSlot] == 0 })
+	empty := keyspace.Select(part.Ownership.Claims(), func(hashSlot int) bool {
+		for _, s := range part.Salvaged {
+			if keyspace.Contains(s.HashSlots, hashSlot) {
+				return s.From.Contents != nil && s.From.Contents.Sessions[hashSlot] == 0
+			}
+		}
+		return part.Log.Sessions[hashSlot] == 0
+	})
 	f.listed, f.foundEmpty = append(f.listed, part.Missing...), append(f.foundEmpty, empty...)
 	return true
 }

@@ -48,7 +48,7 @@ func awaitRecovery(w *World, plan *rescue.Plan) {
 	era := w.Roster().Era
 	w.fleet.accepts(plan.Groups[0])
 	w.recovering = plan.Begin(plan.Groups[0])
-	w.recover(w.recovering, w.processes[0], plan.Groups[0].Finding, w.now+askPatience)
+	w.prepare(w.recovering, plan.Groups[0], func() { w.recover(w.recovering, w.processes[0], plan.Groups[0].Finding, w.now+askPatience) })
 	w.Await("it is founded", func() bool { return w.Roster().Era != era })
 }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/roster"
@@ -45,7 +44,7 @@ func awaitPart(f *Fleet, plan *rescue.Plan, part *rescue.GroupPlan) {
 	era := w.Roster().Era
 	f.accepts(part)
 	w.recovering = plan.Begin(part)
-	w.prepareRedo(part.Redo, func() { w.recover(w.recovering, w.processes[0], part.Finding, w.now+askPatience) })
+	w.prepare(w.recovering, part, func() { w.recover(w.recovering, w.processes[0], part.Finding, w.now+askPatience) })
 	w.Await("it is founded", func() bool { return w.Roster().Era != era && w.look().IsNoted() })
 }
 
@@ -175,11 +174,7 @@ func TestAConfirmationFromBeforeATargetsRecoveryDropsNoParcel(t *testing.T) {
 }
 
 func recoverAllLosingNoHashSlot(f *Fleet) {
-	plan := rescue.NewPlan(f.operator(), examineAll(f), false)
-	for _, part := range slices.Concat(plan.Stages...) {
-		f.Require("the plan starts no hash slot empty", len(part.Missing) == 0)
-		awaitPart(f, plan, part)
-	}
+	carryOut(f, rescue.NewPlan(f.operator(), examineAll(f), false))
 }
 
 func TestARollbackAcrossTwoMovesOfAHashSlotKeepsItsSessions(t *testing.T) {
@@ -272,100 +267,6 @@ func TestTwoSourcesThatSendOneEpochLeaveOneOwnerAndNoParcel(t *testing.T) {
 	})
 }
 
-// rollBackAnExchange leaves group 0 owning "ue", and group 1 "other", while each one's disks have the other's session.
-func rollBackAnExchange(f *Fleet, then func()) (otherIsKept func()) {
-	otherIsKept = save(f.World, "other")
-	moveTo(f, 1)
-	f.Run(second)
-	rollBackAcross(f, func() {
-		moveTo(f, 0)
-		f.Finish(f.Sign(1, hashSlotOf([]byte("other"))))
-		then()
-	})
-	return otherIsKept
-}
-
-func TestARollbackAcrossAnExchangeOfHashSlotsKeepsBothSidesSessions(t *testing.T) {
-	ownersScenario(t, 2, func(f *Fleet, kept func()) {
-		alsoKept := rollBackAnExchange(f, func() {})
-		recoverAllLosingNoHashSlot(f)
-		f.Await("every parcel has arrived", func() bool { return len(f.awaitCensus().Frozen) == 0 })
-		servedBy(f, 0)
-		kept()
-		alsoKept()
-	})
-}
-
-func TestAHashSlotHasOneOwnerThoughItsRoundTripIsCutShort(t *testing.T) {
-	ownersScenario(t, 2, func(f *Fleet, _ func()) {
-		var better [roster.Slots]*Directory
-		otherIsKept := rollBackAnExchange(f, func() { f.Run(second); better = f.Groups[1].BackUp() })
-		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
-		awaitPart(f, plan, plan.Stages[0][0])
-		f.Disaster(f.Groups[1], better)
-		f.Await("every parcel has arrived", func() bool { return len(f.awaitCensus().Frozen) == 0 })
-		requireLapsed(f, plan.Stages[1][0])
-		servedBy(f, 1)
-		otherIsKept()
-	})
-}
-
-// showsNeedlessLoss plays an open bug that ends with a group owning "ue", and lacking the session that some old disks have.
-func showsNeedlessLoss(t *testing.T, groups, owner int, script func(*Fleet)) {
-	t.Helper()
-	showsOpenBug(t, "a session that an earlier owner's five disks had is gone", func(w *World) bool {
-		f := NewFleet(w, 1, groups)
-		f.FormAll()
-		f.StartLoad(time.Hour)
-		save(f.World, "ue")
-		f.Run(second)
-		script(f)
-		servedBy(f, owner)
-		return answerOf(f, owner, get("ue")).Status == session.NotFound
-	})
-}
-
-func recoverAll(f *Fleet) {
-	plan := rescue.NewPlan(f.operator(), examineAll(f), false)
-	for _, part := range slices.Concat(plan.Stages...) {
-		awaitPart(f, plan, part)
-	}
-}
-
-func TestOpenBugARollbackDuringASecondMoveSetsTheOnlySessionsAside(t *testing.T) {
-	showsNeedlessLoss(t, 3, 2, func(f *Fleet) {
-		rollBackAcross(f, func() {
-			moveTo(f, 1)
-			f.catch = func(*courier.Batch) bool { return true }
-			instruct(f, f.Sign(2, ue))
-		})
-		f.catch = nil
-		recoverAll(f)
-	})
-}
-
-func TestOpenBugNoMoveIsMadeAgainToAGroupThatIsBeingRetired(t *testing.T) {
-	showsNeedlessLoss(t, 2, 1, func(f *Fleet) {
-		rollBackAcross(f, func() {
-			moveTo(f, 1)
-			askGroup(f, 0, *session.AmendOp(&keyspace.Amendment{FirstGroups: 1, Bar: keyspace.Bar{Serial: 1, From: 1}}))
-		})
-		recoverAll(f)
-	})
-}
-
-func TestTheNextPlanFinishesAnInterruptedRoundTrip(t *testing.T) {
-	ownersScenario(t, 2, func(f *Fleet, kept func()) {
-		alsoKept := rollBackAnExchange(f, func() {})
-		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
-		awaitPart(f, plan, plan.Stages[0][0])
-		f.Recover(f.Groups[1])
-		servedBy(f, 0)
-		kept()
-		alsoKept()
-	})
-}
-
 func TestAStoppedGroupWithSoundDisksCostsNoOlderCopy(t *testing.T) {
 	ownersScenario(t, 3, func(f *Fleet, kept func()) {
 		first, last := f.BackUp(), f.Groups[2].BackUp()
@@ -387,7 +288,7 @@ func TestAStoppedGroupWithSoundDisksCostsNoOlderCopy(t *testing.T) {
 	})
 }
 
-func TestRoundTripsThatAreCutShortLeaveTrueDeeds(t *testing.T) {
+func TestExchangesThatAreCutShortLeaveTrueDeeds(t *testing.T) {
 	trialScenario(t, func(w *World) {
 		f := NewFleet(w, 3, 3)
 		f.FormAll()

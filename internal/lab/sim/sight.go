@@ -111,7 +111,7 @@ func (w *World) readWinner(f rescue.Finding, then func(rescue.Finding)) {
 		then(f)
 		return
 	}
-	w.reach(fmt.Sprintf("%x", winner.Process.Boot[:]), func(p *Process) {
+	w.reachSlot(f.Survey, f.Survey.Winner, func(p *Process) {
 		p.input(func(now time.Duration) {
 			if log, err := p.voter.LoggedHolding(now); err == nil {
 				f.Log = &log.Holding

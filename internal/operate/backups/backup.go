@@ -1,14 +1,10 @@
 package backups
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +38,13 @@ type BackupOptions struct {
 	BytesPerSecond float64
 	// Patience bounds the wait for any one group.
 	Patience time.Duration
+}
+
+func (o BackupOptions) create(fleet string) (*backup.Writer, error) {
+	if o.Stream != nil {
+		return backup.CreateStream(o.Stream, fleet, o.Recipients)
+	}
+	return backup.Create(o.Dir, fleet, o.Recipients)
 }
 
 // A backupRun is one `muster backup`.
@@ -82,11 +85,7 @@ func Backup(ctx context.Context, c *admin.Client, o BackupOptions, meter Meter) 
 	}
 	limiter := rate.NewLimiter(rate.Limit(o.BytesPerSecond), session.MaxPiece)
 	run := &backupRun{Client: c, patience: o.Patience, keyspace: census.Map, meter: meter, limiter: limiter}
-	if o.Stream != nil {
-		run.writer, err = backup.CreateStream(o.Stream, c.Config.Name, o.Recipients)
-	} else {
-		run.writer, err = backup.Create(o.Dir, c.Config.Name, o.Recipients)
-	}
+	run.writer, err = o.create(c.Config.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -190,28 +189,25 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watch := stallWatch{cancel: cancel}
-	var response *http.Response
+	var cut adminapi.Cut
+	var pieces io.ReadCloser
 	var err error
 	b.cutting.Lock()
-	watch.during(func() { response, err = b.cut(ctx, group, addr) })
+	watch.during(func() { cut, pieces, err = b.Cut(ctx, group, addr, adminapi.BackupPath, nil) })
 	b.cuts++
 	number, part := b.cuts, backup.Part{Group: group, CutAt: time.Now().Add(b.lag).UTC(), HashSlots: b.keyspace.RangesOf(group)}
 	b.cutting.Unlock()
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	var cut adminapi.Cut
-	if json.Unmarshal([]byte(response.Header.Get(adminapi.CutHeader)), &cut) != nil {
-		return fmt.Errorf("%s does not answer like a voter of this version", addr)
-	}
+	defer pieces.Close()
 	if cut.HashSlots == nil {
 		cut.HashSlots = keyspace.Even(b.keyspace.FirstGroups()).RangesOf(group)
 	}
 	if cut.Moving || !slices.Equal(cut.HashSlots, part.HashSlots) {
 		return admin.Permanent(errors.New("its hash slots are moving, or have moved since the backup began: run it again"))
 	}
-	part.Sessions, part.Counter, watch.body = cut.Sessions, backup.Blur(cut.Counter, part.CutAt), response.Body
+	part.Sessions, part.Counter, watch.body = cut.Sessions, backup.Blur(cut.Counter, part.CutAt), pieces
 	part.DatedIDs, part.Births = cut.DatedIDs, cut.Births
 	part.HasReplies, part.AwaitsRepair = cut.HasReplies, cut.AwaitsRepair
 	unseen, err := b.recoveredUnseen(ctx, group, addr)
@@ -233,24 +229,6 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 		return fmt.Errorf("reading from %s: %w", addr, err)
 	}
 	return admin.Permanent(err)
-}
-
-// cut has a voter take its export. The first call only fetches the challenge that the second signs.
-func (b *backupRun) cut(ctx context.Context, group int, addr string) (*http.Response, error) {
-	response, err := b.Post(ctx, group, addr, adminapi.BackupPath, nil)
-	if err != nil {
-		return nil, err
-	}
-	err = admin.ReadReply(addr, response, nil)
-	if response.StatusCode != http.StatusConflict {
-		return nil, cmp.Or(err, errors.New("it gave no challenge"))
-	}
-	query := url.Values{"challenge": {response.Header.Get(adminapi.ChallengeHeader)}, "replies": {"1"}}
-	response, err = b.Post(ctx, group, addr, adminapi.BackupPath+"?"+query.Encode(), nil)
-	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, cmp.Or(admin.ReadReply(addr, response, nil), errors.New("it made no cut"))
-	}
-	return response, err
 }
 
 // A stallWatch cancels a transfer whose voter keeps it waiting. Time spent here does not count.

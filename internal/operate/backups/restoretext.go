@@ -16,16 +16,16 @@ import (
 
 // PrintBackup writes what a backup's manifest says.
 func PrintBackup(p admin.Printer, b *backup.Backup) {
-	sessions, bytes, _ := b.Totals()
-	encryption := "It is not encrypted."
-	if b.Encrypted() {
-		encryption = "It is encrypted for " + strings.Join(b.Recipients, " and ") + "."
+	if b.IsSalvage() {
+		PrintSalvage(p, b)
+		return
 	}
+	sessions, bytes, _ := b.Totals()
 	byTime := func(a, b backup.Part) int { return a.CutAt.Compare(b.CutAt) }
 	first, last := slices.MinFunc(b.Parts, byTime).CutAt, slices.MaxFunc(b.Parts, byTime).CutAt
 	p.Printf("The backup in %s has %s of %s, in %.1f MiB.\n", b.Dir, admin.Count(sessions, "session"), b.Fleet, float64(bytes)/(1<<20))
 	p.Printf("  It was cut from %s at %s UTC, within %.1f s. %s\n",
-		admin.Count(len(b.Parts), "group"), first.UTC().Format(time.DateTime), last.Sub(first).Seconds(), encryption)
+		admin.Count(len(b.Parts), "group"), first.UTC().Format(time.DateTime), last.Sub(first).Seconds(), describeEncryption(b))
 	if der, err := x509.MarshalPKIXPublicKey(b.Signer); err == nil && b.Signer != nil { // as operators.pem has it
 		p.Printf("  It is signed by %s.\n", base64.StdEncoding.EncodeToString(der))
 	} else {
@@ -43,6 +43,13 @@ func PrintBackup(p admin.Printer, b *backup.Backup) {
 			"Between two sessions there it asks you, so prefer a backup from after `muster recover --aliases`.\n",
 			p.Alarm("Aliases awaited their repair"), admin.GroupsOf(closed))
 	}
+}
+
+func describeEncryption(b *backup.Backup) string {
+	if b.Encrypted() {
+		return "It is encrypted for " + strings.Join(b.Recipients, " and ") + "."
+	}
+	return "It is not encrypted."
 }
 
 // PrintSplit writes what reading a whole backup has found.

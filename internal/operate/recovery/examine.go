@@ -29,6 +29,11 @@ func Examine(ctx context.Context, c *admin.Client, side string, numbers []int) [
 	return found
 }
 
+// ExamineStopped surveys every data group that is latched, or waits for a witness.
+func ExamineStopped(ctx context.Context, c *admin.Client) []rescue.Finding {
+	return Examine(ctx, c, "", numbersOf(c.Look(ctx, c.EveryGroup()...), isStopped))
+}
+
 // survey reads five whole logs, so only the operator's timeout bounds it. It gets half
 // of what is left, so that one hung disk leaves time for the other groups.
 func survey(ctx context.Context, c *admin.Client, number int, side string) (f rescue.Finding) {
@@ -60,14 +65,10 @@ func readWinner(ctx context.Context, c *admin.Client, survey *orders.Plan) (*key
 	winner, log := survey.Slots[survey.Winner].Process, new(voter.Logged)
 	for {
 		g := c.Look(ctx, survey.Group)[0]
-		i := slices.IndexFunc(g.Running(), func(p admin.Process) bool { return p.Status.Self.Boot == winner.Boot })
-		addr := winner.DirectAddr() // a look can miss a process whose name leads to its slot's incumbent
-		if i >= 0 {
-			addr = g.Running()[i].Addr
-		} else if !runsAt(ctx, c, g.Number, winner, addr) {
-			return nil, fmt.Errorf("the process at %s, whose log wins, does not answer on its HTTP port", winner.Addr)
+		addr, err := addressOf(ctx, c, g, winner)
+		if err == nil {
+			err = c.Ask(ctx, admin.WhileTheCommandWaits, g.Number, addr, adminapi.LoggedPath, nil, log)
 		}
-		err := c.Ask(ctx, admin.WhileTheCommandWaits, g.Number, addr, adminapi.LoggedPath, nil, log)
 		if err == nil {
 			err = log.Holding.Check()
 		}
@@ -77,6 +78,17 @@ func readWinner(ctx context.Context, c *admin.Client, survey *orders.Plan) (*key
 			return nil, err
 		}
 	}
+}
+
+// addressOf returns where the process with a group's winning log can be called.
+func addressOf(ctx context.Context, c *admin.Client, g *admin.Group, winner roster.Process) (string, error) {
+	if i := slices.IndexFunc(g.Running(), func(p admin.Process) bool { return p.Status.Self.Boot == winner.Boot }); i >= 0 {
+		return g.Running()[i].Addr, nil
+	}
+	if !runsAt(ctx, c, g.Number, winner, winner.DirectAddr()) { // a look can miss a process whose name leads to its slot's incumbent
+		return "", fmt.Errorf("the process at %s, whose log wins, does not answer on its HTTP port", winner.Addr)
+	}
+	return winner.DirectAddr(), nil
 }
 
 func runsAt(ctx context.Context, c *admin.Client, group int, p roster.Process, addr string) bool {

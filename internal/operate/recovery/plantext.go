@@ -103,15 +103,15 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 				p.Alarm("Unread events:"), admin.Count(g.Log.Events, "expiry event"))
 		}
 	}
-	for _, m := range g.Lent {
-		p.Printf("  %s the move of %v is empty, and that group sends them back with its sessions. If this command ends in between, plan again.\n", p.Alarm("Round trip:"), m)
-	}
 	if g.AwaitsParcel() {
 		p.Printf("  %s it gets the hash slots of a move that its log lacks as their source's log has them, without any later write.\n", p.Alarm("Moved again:"))
 	}
 	for _, old := range g.Carried {
 		p.Printf("  %s hash slots %d-%d keep %s from before they left this group, without any later write.\n",
 			p.Alarm("Older copy:"), old.First, old.Last, admin.Count(g.Log.SessionsIn(old), "session"))
+	}
+	for _, s := range g.Salvaged {
+		printSalvaged(p, s)
 	}
 	for _, gone := range g.Deleted {
 		p.Printf("  %s hash slots %d-%d, with %s from before they last moved.\n",
@@ -120,8 +120,13 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 	for _, missing := range g.Missing {
 		p.Printf("  %s hash slots %d-%d, which moved here. Whatever they held is lost.\n", p.Alarm("Start empty:"), missing.First, missing.Last)
 	}
-	if len(g.Unheard) > 0 {
-		p.Printf("  %s the disks of groups %v may have those hash slots from before they moved. Recover them first, if you can.\n", p.Alarm("Not heard:"), g.Unheard)
+	if len(g.Forgone) > 0 {
+		p.Printf("  %s the disks of groups %v may have hash slots that this log lacks, from before they moved here.\n", p.Alarm("Not salvaged:"), g.Forgone)
+	} else if len(g.Missing) > 0 {
+		p.Printf("  If you have older disks of the groups that they came from, `muster salvage --data` reads those for --salvaged.\n")
+	}
+	if len(g.NeededBy) > 0 {
+		p.Printf("  %s groups %v may lack the sessions that this would delete. One plan for all of them may keep those.\n", p.Alarm("Not salvaged:"), g.NeededBy)
 	}
 	if absent := g.Survey.Absent(); len(absent) > 0 && g.Lossy {
 		p.Printf("  %s the disks of slots %v may have what this plan would lose. Start those voters first, if you can.\n", p.Alarm("Not heard:"), absent)
@@ -131,6 +136,20 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 		risk = "what those hash slots held. Apart from that, " + risk
 	}
 	p.Printf("  %s %s.\n", p.Alarm("Could be lost:"), risk)
+}
+
+func printSalvaged(p admin.Printer, s rescue.Salvage) {
+	source := fmt.Sprintf("the log of group %d", s.From.Group)
+	if s.From.Saved != "" {
+		source = fmt.Sprintf("the saved log of group %d, to entry %d of term %d", s.From.Group, s.From.Last.Index, s.From.Last.Term)
+	}
+	for _, r := range s.HashSlots {
+		sessions := "their sessions"
+		if s.From.Contents != nil {
+			sessions = admin.Count(s.From.Contents.SessionsIn(r), "session")
+		}
+		p.Printf("  %s hash slots %d-%d get %s from %s, with new fences, and without any later write.\n", p.Alarm("Salvaged:"), r.First, r.Last, sessions, source)
+	}
 }
 
 func printSlots(p admin.Printer, survey *orders.Plan) {

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/rescue"
+	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
@@ -24,6 +25,8 @@ type Choices struct {
 	ForgetRecords bool
 	// Dead are those that the operator has named so far.
 	Dead rescue.Dead
+	// Salvaged have copies of hash slots, for the logs that lack them.
+	Salvaged Salvages
 }
 
 // OperatorOf returns what package rescue needs of a client's folder.
@@ -38,10 +41,14 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 	if err != nil {
 		return nil, err
 	}
-	e := rescue.Evidence{Found: Examine(ctx, c, choices.Side, numbers)}
+	saved, err := choices.Salvaged.copies(ctx, c.Config.Name)
+	if err != nil {
+		return nil, err
+	}
+	e := rescue.Evidence{Found: Examine(ctx, c, choices.Side, numbers), Saved: saved}
 	if slices.ContainsFunc(e.Found, func(f rescue.Finding) bool { return f.NeedsLog() }) {
 		groups, witnesses := admin.SplitWitnesses(c.Look(ctx, slices.Concat(c.EveryGroup(), c.Config.WitnessGroups())...))
-		e.Fleet, e.Census = groups, c.CensusAt(ctx, witnesses)
+		e.Fleet, e.Witnesses, e.Census = groups, witnesses, c.CensusAt(ctx, witnesses)
 		lacksRecord := func(group int) bool { return !witness.Is(group) && !e.Census.Groups[group].Set.Whole() }
 		var givers []int
 		for _, f := range e.Found {
@@ -58,7 +65,9 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 // PlanAll plans for all that a report shows to be latched, or to wait for the dead. Witnesses come first, in a plan of
 // their own: no group's losses can be known until its witnesses serve, and most groups then restart by themselves.
 func PlanAll(ctx context.Context, c *admin.Client, r *health.Report, choices Choices) (*rescue.Plan, error) {
-	first, err := NewPlan(ctx, c, choices, numbersOf(r.Witnesses, isLatched)...)
+	forWitnesses := choices
+	forWitnesses.Salvaged = nil // which take long to verify
+	first, err := NewPlan(ctx, c, forWitnesses, numbersOf(r.Witnesses, isLatched)...)
 	if err != nil || len(first.Feasible()) > 0 {
 		return first, err
 	}
@@ -96,15 +105,19 @@ func awaitsDead(c *admin.Client, g *admin.Group, dead rescue.Dead) bool {
 		slices.ContainsFunc(c.WitnessesAskedBy(g), func(w int) bool { return slices.Contains(dead, admin.GroupName(witness.Group(w))) })
 }
 
-// Recover carries out a confirmed plan, and waits until its groups serve.
-func Recover(ctx context.Context, c *admin.Client, plan *rescue.Plan) error {
+// Recover carries out a confirmed plan, and waits until its groups serve. The files are those that it was made with.
+func Recover(ctx context.Context, c *admin.Client, plan *rescue.Plan, files ...*backup.Backup) error {
 	if err := Pledge(ctx, c, plan.Pledger()); err != nil {
 		return err
 	}
-	carryOut := func(g *rescue.GroupPlan) error {
-		err := prepareRedo(ctx, c, g.Redo)
+	carryOut := func(g *rescue.GroupPlan) (err error) {
+		r := plan.Begin(g)
+		r.Sent, err = Salvages(files).send(ctx, c, g)
 		if err == nil {
-			err = recoverOne(ctx, c, plan.Begin(g), g.Finding)
+			err = prepareRedo(ctx, c, g.Redo)
+		}
+		if err == nil {
+			err = recoverOne(ctx, c, r, g.Finding)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", witness.GroupName(g.Group.Number), err)

@@ -146,5 +146,19 @@ func (e Evidence) logs() map[int]*witness.Holdings {
 
 // hasRead reports whether a group's winning log has been read.
 func (e Evidence) hasRead(group int) bool {
-	return slices.ContainsFunc(slices.Concat(e.Found, e.Others), func(f Finding) bool { return f.Group.Number == group && f.Log != nil })
+	f := e.findingOf(group)
+	return f != nil && f.Log != nil
 }
+
+// findingOf returns nil unless a group has been examined.
+func (e Evidence) findingOf(group int) *Finding {
+	for _, f := range slices.Concat(e.Found, e.Others) {
+		if f.Group.Number == group {
+			return &f
+		}
+	}
+	return nil
+}
+
+// isSound reports whether there is a finding, and its group has just what its records show.
+func (f *Finding) isSound() bool { return f != nil && f.Err == nil && f.Survey.Records.Vouch() }

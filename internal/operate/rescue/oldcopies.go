@@ -25,9 +25,7 @@ type copies struct {
 func (p *Plan) findCopies() copies {
 	c, none := p.Census, keyspace.Even(1)
 	found := copies{best: none, unread: none, sent: none}
-	isSound := map[int]bool{} // such a group has just what its records show
 	for _, f := range slices.Concat(p.Found, p.Others) {
-		isSound[f.Group.Number] = f.Err == nil && f.Survey.Records != nil && f.Survey.Records.Vouch()
 		if f.Log != nil {
 			claims := f.Log.Ownership(c.FirstGroups).Claims()
 			for i := range claims {
@@ -37,7 +35,7 @@ func (p *Plan) findCopies() copies {
 		}
 	}
 	for _, g := range p.Fleet {
-		if o := c.Of(g.Number); o != nil && !g.Health.Serving() && !p.hasRead(g.Number) && !isSound[g.Number] && !c.Groups[g.Number].Closed {
+		if o := c.Of(g.Number); o != nil && !g.Health.Serving() && !p.hasRead(g.Number) && !p.findingOf(g.Number).isSound() && !c.Groups[g.Number].Closed {
 			found.unread = found.unread.With(o.Map.Moved()...)
 		}
 	}
@@ -55,14 +53,22 @@ func (c copies) isLatest(group, hashSlot int) bool {
 
 // Concerned returns the groups whose logs a plan needs, to find the latest copy of each hash slot on which a group's log and records differ.
 func (e Evidence) Concerned(f *Finding) []int {
-	if !e.mayRedo(f) {
+	if f.Log == nil {
 		return nil
 	}
 	c := e.Census
 	had := f.Log.Ownership(c.FirstGroups).Claims()
 	own := keyspace.Even(1).Replace(had)
-	movedTwice := keyspace.Select(had, func(hashSlot int) bool { return own.Epoch(hashSlot)+1 < c.Map.Epoch(hashSlot) })
-	return append(e.Givers(f), e.stoppedHolders(f, movedTwice)...)
+	moved := keyspace.Select(had, func(hashSlot int) bool { return own.Epoch(hashSlot) < c.Map.Epoch(hashSlot) })
+	return append(e.stoppedHolders(f, f.Log.Map(c.FirstGroups).Newer(e.claimsOf(f.Group.Number))), e.stoppedHolders(f, moved)...)
+}
+
+// claimsOf returns the hash slots that a group's records give it or, if it has none, that the others' do.
+func (e Evidence) claimsOf(group int) []keyspace.Range {
+	if o := e.Census.Of(group); o != nil {
+		return o.Claims()
+	}
+	return e.Census.Map.RangesOf(group)
 }
 
 // stoppedHolders returns the other groups that do not serve, and whose records know of a move of any of some hash slots.
@@ -75,14 +81,4 @@ func (e Evidence) stoppedHolders(f *Finding, hashSlots []keyspace.Range) (groups
 		}
 	}
 	return groups
-}
-
-// carryForward keeps the contents of the hash slots that a group is to claim at later epochs than its log does.
-func (p *Plan) carryForward(g *GroupPlan) {
-	if !p.mayRedo(&g.Finding) {
-		return
-	}
-	later := keyspace.Even(1).Replace(g.Deleted).Newer(g.Missing)
-	g.Carried = keyspace.Select(later, func(hashSlot int) bool { return keyspace.Contains(g.Deleted, hashSlot) })
-	g.Losses = g.Losses.Without(g.Carried)
 }

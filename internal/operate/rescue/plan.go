@@ -16,13 +16,16 @@ import (
 type Evidence struct {
 	// Found are the groups and witnesses to recover.
 	Found []Finding
-	// Others are further latched groups: the [Evidence.Givers] of those, and all that have lost a record, if one of those has.
+	// Others are further latched groups: the [Evidence.Concerned] of those, and all that have lost a record, if one of those has.
 	// Their logs may have sessions, or show moves, that nothing else does.
 	Others []Finding
 	// Census is needed if one of Found [Finding.NeedsLog].
 	Census *owners.Census
 	// Fleet are all the data groups. They matter only to one that has lost a record, which goes by their clocks.
 	Fleet []*admin.Group
+	// Witnesses must verify the order of a salvage, and Saved are the copies in the files that the operator has given.
+	Witnesses []*admin.Group
+	Saved     []Copy
 }
 
 // A Plan is the recovery of one or more groups or witnesses.
@@ -36,6 +39,7 @@ type Plan struct {
 
 	operator Operator
 	copies   copies
+	known    []*Copy
 }
 
 // A GroupPlan is the part of one group or witness.
@@ -61,13 +65,13 @@ type GroupPlan struct {
 	Unchecked []int
 	// Pledged means that an earlier command has decided its hash slots.
 	Pledged bool
-	// Unheard are those of its [Evidence.Givers] whose logs could not be read.
-	Unheard []int
+	// Salvaged are the copies that the command brings it. It and the next two are described in salvage.go.
+	Salvaged []Salvage
+	// Forgone are the groups whose disks may have later copies of hash slots that it lacks. NeededBy are those that may lack what it deletes.
+	Forgone, NeededBy []int
 	// Redo comes before its [Recovery]. It and sendsAgain are for a move that is made again. See redo.go.
 	Redo
 	sendsAgain bool
-	// Lent are the empty parcels that it sends, to get their hash slots back with their sessions. See exchange.go.
-	Lent []keyspace.Move
 
 	holdings *witness.Holdings
 	homes    []int // the witnesses that must pledge them, unless its records are whole
@@ -96,7 +100,7 @@ func NewPlan(op Operator, e Evidence, forget bool) *Plan {
 	}
 	p.redoMoves()
 	for _, g := range p.Feasible() {
-		confirmed = append(confirmed, g.Group.Number, g.Survey.ID, g.Lossy, g.InDoubt, g.Losses, g.claims())
+		confirmed = append(confirmed, g.Group.Number, g.Survey.ID, g.Lossy, g.InDoubt, g.Losses, g.claims(), g.salvages())
 	}
 	p.ID = digest(confirmed...)
 	return p

@@ -20,46 +20,49 @@ import (
 //
 // Any new era of the target changes its records, and the order of step 3 is then refused.
 
-// redoMoves changes the plan accordingly, and puts each source in an earlier stage than its targets.
+// redoMoves changes the plan accordingly, and has it salvage the rest. It puts each source of
+// a parcel in an earlier stage than its target, and each group in a later one than those that take a copy from it.
 func (p *Plan) redoMoves() {
 	if p.Census != nil {
-		p.copies = p.findCopies()
+		p.copies, p.known = p.findCopies(), p.listCopies()
 	}
 	for _, g := range p.Feasible() {
 		g.Obstacle = p.checkSources(g)
 	}
 	for _, g := range p.Feasible() {
 		p.sendAgain(g)
-		p.resumeRoundTrips(g)
+	}
+	holders := map[*GroupPlan][]int{}
+	for _, g := range p.Feasible() {
+		holders[g] = p.holdersFor(g)
 	}
 	for pending := p.Feasible(); len(pending) > 0; {
-		stage := slices.DeleteFunc(slices.Clone(pending), func(target *GroupPlan) bool {
+		free := slices.DeleteFunc(slices.Clone(pending), func(g *GroupPlan) bool {
+			return slices.ContainsFunc(pending, func(taker *GroupPlan) bool { return slices.Contains(holders[taker], g.Group.Number) })
+		})
+		stage := slices.DeleteFunc(slices.Clone(free), func(target *GroupPlan) bool {
 			return slices.ContainsFunc(pending, func(source *GroupPlan) bool { return len(p.parcelFor(target, source.Group.Number)) > 0 })
 		})
-		if len(stage) == 0 { // each waits for another
-			stage = []*GroupPlan{pending[0]}
-			p.lendToSources(pending[0], pending[1:])
+		if len(stage) == 0 { // each waits for another, so one takes copies in place of its parcels
+			stage = slices.Concat(free, pending)[:1]
 		}
 		for _, g := range stage {
-			p.awaitParcels(g)
+			if len(g.Missing) > 0 {
+				p.awaitParcels(g)
+				p.salvage(g, slices.Concat(append(p.Stages, stage)...))
+			}
 		}
 		p.Stages, pending = append(p.Stages, stage), slices.DeleteFunc(pending, func(g *GroupPlan) bool { return slices.Contains(stage, g) })
 	}
 	p.checkRoom()
+	for _, g := range p.Feasible() {
+		g.NeededBy = p.neededBy(g)
+	}
 }
 
 // mayRedo reports whether a group has whole records that its log does not fit, and voters that can make a move again.
 func (e Evidence) mayRedo(f *Finding) bool {
 	return f.Log != nil && e.Census.Groups[f.Group.Number].IsRecorded() && admin.LowestLevel([]*admin.Group{f.Group}) >= session.RedoLevel
-}
-
-// Givers returns the groups that do not serve, and that may have given a group some hash slots which its log lacks.
-func (e Evidence) Givers(f *Finding) []int {
-	if !e.mayRedo(f) {
-		return nil
-	}
-	c, own := e.Census, e.Census.Of(f.Group.Number)
-	return e.stoppedHolders(f, f.Log.Map(c.FirstGroups).Newer(own.Map.RangesOf(own.Group)))
 }
 
 // moveFrom returns the move that gives a target those of its hash slots which a source's log still has, and which no group is sending. It may have none.
@@ -143,7 +146,10 @@ func (p *Plan) parcelFor(g *GroupPlan, source int) []keyspace.Range {
 	if len(g.Missing) == 0 || !p.mayRedo(&g.Finding) || c.Bar.Bars(g.Group.Number) || !c.Groups[source].IsRecorded() {
 		return nil
 	}
-	hashSlots := keyspace.Select(g.Missing, g.Ownership.Serves)
+	hashSlots := keyspace.Select(g.Missing, func(hashSlot int) bool {
+		epoch := g.Ownership.Map.Epoch(hashSlot)
+		return g.Ownership.Serves(hashSlot) && latest(p.known, hashSlot, epoch).rank(hashSlot) <= epoch // or a file has it from after the move
+	})
 	narrowTo := func(from *keyspace.Ownership) {
 		hashSlots = keyspace.Select(hashSlots, func(hashSlot int) bool { return from.IsFrozen(hashSlot) && from.Map.Agrees(g.Ownership.Map, hashSlot) })
 	}
@@ -159,9 +165,6 @@ func (p *Plan) parcelFor(g *GroupPlan, source int) []keyspace.Range {
 
 // awaitParcels plans steps 2 and 3, for the sources that serve now or once the stages so far are done.
 func (p *Plan) awaitParcels(g *GroupPlan) {
-	if len(g.Missing) == 0 {
-		return
-	}
 	to := *g.Ownership
 	for _, source := range p.Fleet {
 		serves := source.Health.Serving() || slices.Contains(slices.Concat(p.Stages...), p.partOf(source.Number))
@@ -174,13 +177,6 @@ func (p *Plan) awaitParcels(g *GroupPlan) {
 	if g.AwaitsParcel() {
 		p.give(g, witness.HoldingsOf(&to))
 	}
-	for _, m := range g.Lent {
-		g.Missing = g.Without(m.HashSlots).Missing
-	}
-	if len(g.Missing) > 0 {
-		g.Unheard = slices.DeleteFunc(p.Givers(&g.Finding), func(group int) bool { return p.partOf(group) != nil || p.hasRead(group) })
-	}
-	p.carryForward(g)
 }
 
 // keepFor plans step 2, for some hash slots that a source has frozen for a group.

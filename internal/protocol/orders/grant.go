@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
@@ -24,6 +25,23 @@ type Grant struct {
 	Carried []keyspace.Range `json:"carried,omitempty"`
 	// TargetsDeeds, if any, go with the moves of Signatures.
 	TargetsDeeds []*keyspace.Deed `json:"targets_deeds,omitempty"`
+	// Salvage fills hash slots that the log lacks. It needs [session.SalvageLevel].
+	Salvage *Salvage `json:"salvage,omitempty"`
+}
+
+// A Salvage names the sessions that an operator has sent to the process in one slot. Only that one may found the era, and only if it has them all.
+type Salvage struct {
+	Founder int    `json:"founder"`
+	Name    string `json:"name"`
+	Pieces  int    `json:"pieces"`
+}
+
+// Salvages returns nil unless there is an order, and it has one.
+func (o *Order) Salvages() *Salvage {
+	if o == nil || o.Grant == nil {
+		return nil
+	}
+	return o.Grant.Salvage
 }
 
 // NewGrant signs some holdings for a group, in a fleet that began with so many.
@@ -38,6 +56,9 @@ func NewGrant(fleet string, firstGroups, group int, h *witness.Holdings, operato
 }
 
 func (g *Grant) check() error {
+	if g.Salvage != nil && (g.Salvage.Founder < 0 || g.Salvage.Founder >= roster.Slots) {
+		return errors.New("the order's founder has no slot")
+	}
 	err := cmp.Or(g.Holdings.Check(), keyspace.CheckRanges(g.Carried))
 	for _, deed := range g.TargetsDeeds {
 		if deed != nil {

@@ -15,7 +15,6 @@ import (
 
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
@@ -116,11 +115,11 @@ func (r *Replica) MayHideLoss() bool {
 	return r.Roster.MayHideLoss(r.Sessions.RepairedEra())
 }
 
-// Holding returns what a founding from this log would begin with. The replica is of no further use.
-func (r *Replica) Holding(group int) *keyspace.Holding {
+// WholeLog returns the store that a founding from this log would begin with. The replica is of no further use.
+func (r *Replica) WholeLog() *session.Store {
 	r.applyTail(^uint64(0))
 	r.Sessions.FinishPacking()
-	return r.Sessions.Holding(group)
+	return r.Sessions
 }
 
 // Empty prepares a restore's founding. It gives up the sessions, and the descent by

@@ -47,6 +47,7 @@ type env struct {
 	clocks   clocks
 
 	leftovers []witness.Ref // see [evidence.Takeover.Leftovers]
+	salvaged  salvaged
 }
 
 func newEnv(cfg Config, now time.Duration) *env {

@@ -22,10 +22,11 @@ type founding struct {
 	id       roster.FoundingID
 	order    *orders.Order // nil in an automatic roll call, and in a migration
 	takeover *takeover     // nil unless the group has witnesses
+	pieces   [][]byte      // of the sessions that the order has salvaged
 }
 
-func newFounding(e *env, b *message.BeginEra, log *datadir.Contents, order *orders.Order) *founding {
-	f := &founding{env: e, BeginEra: b, order: order}
+func newFounding(e *env, b *message.BeginEra, log *datadir.Contents, order *orders.Order, salvaged [][]byte) *founding {
+	f := &founding{env: e, BeginEra: b, order: order, pieces: salvaged}
 	e.fillRandom(f.id[:])
 	f.takeover = newTakeover(e, witness.Founding{Era: b.Term, ID: f.id}, log, order)
 	if order.Migrates() {
@@ -92,7 +93,7 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 		state.LogFounding()
 		return false
 	}
-	return f.takeover != nil && f.takeover.adoptHoldings(state)
+	return f.takeover != nil && f.takeover.adoptHoldings(state, f.pieces)
 }
 
 // latestDate is the promisers' date, or the one by which the order's horizon was set if that is later.

@@ -26,7 +26,7 @@ func (t *takeover) firstHoldings() *witness.Holdings {
 }
 
 // adoptHoldings ends a founding. It reports whether that gave up sessions which the log holds.
-func (t *takeover) adoptHoldings(state *replica.Replica) (gaveUp bool) {
+func (t *takeover) adoptHoldings(state *replica.Replica, salvaged [][]byte) (gaveUp bool) {
 	grant := t.order.Grants(t.Set, t.Log)
 	if grant == nil {
 		return false
@@ -41,5 +41,7 @@ func (t *takeover) adoptHoldings(state *replica.Replica) (gaveUp bool) {
 		}
 	}
 	sendsAgain := grant.InPlaceOf != nil && len(want.Frozen) > 0 // to a target that may confirm the parcel unread
-	return state.Sessions.Adopt(want, grant.Carried...) || sendsAgain
+	gaveUp = state.Sessions.Adopt(want, grant.Carried, salvaged)
+	state.RecordLevel()
+	return gaveUp || sendsAgain
 }

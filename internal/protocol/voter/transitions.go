@@ -48,7 +48,7 @@ func (v *Voter) becomeMember(s start) *member {
 	m := newMember(v.env, v.shared, s)
 	v.setRole(m)
 	v.dir.ForgetReading()
-	v.fork = nil
+	v.fork, v.salvaged = nil, salvaged{}
 	v.coordinator.finding = finding{}
 	v.outage.MemberStarted()
 	v.known.Adopt(&m.Roster)

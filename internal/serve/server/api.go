@@ -80,6 +80,8 @@ func (s *server) addDataRoutes(private *http.ServeMux) {
 	private.Handle("POST "+adminapi.ParcelPath, call(s.parcel))
 	private.Handle("POST "+adminapi.OldMarksPath, s.signed(s.giveOldMarks))
 	private.Handle("POST "+adminapi.BackupPath, s.signed(s.backup))
+	private.Handle("POST "+adminapi.CopyPath, s.signed(s.giveCopy))
+	private.Handle("POST "+adminapi.SalvagedPath, s.signed(s.takeSalvaged))
 	private.Handle("POST "+adminapi.BackedUpPath, s.signed(s.backedUp))
 	private.Handle("POST "+adminapi.RestoreCheckPath, s.signed(s.restoreCheck))
 	private.Handle("POST "+adminapi.RestoreLoadPath, s.signed(s.restoreLoad))

@@ -69,32 +69,38 @@ func (s *server) backedUp(_ http.ResponseWriter, r *http.Request, _ []byte) (any
 	return nil, nil
 }
 
-// backup streams the group's sessions. The loop only takes the export: this goroutine encodes
-// and sends it, at the pace at which the operator's command reads.
+// backup streams the group's sessions.
 func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
-	switch challenge, err := s.backups.begin(r.URL.Query().Get("challenge")); {
-	case err != nil:
-		return nil, err
-	case challenge != "":
-		w.Header().Set(adminapi.ChallengeHeader, challenge)
-		return nil, refusal{http.StatusConflict, "sign the call again, with this voter's challenge"}
-	}
-	defer s.backups.end()
-	protectFromEviction(w, r)
-	var cut adminapi.Cut
-	// The answer is always awaited, since an export must be closed.
-	export, err := ask(context.WithoutCancel(r.Context()), s, whileTheClientWaits, func(answer func(*session.Export, error)) {
+	return nil, s.sendExport(w, r, func(cut *adminapi.Cut, answer func(*session.Export, error)) {
 		s.voter.Export(s.loop.Now(), func(export *session.Export, status voter.Status, err error) {
 			if err == nil {
-				cut = adminapi.Cut{Sessions: export.Sessions, Counter: export.Counter, HashSlots: status.HashSlots, Moving: holdsSessionsInTransit(status.Moves)}
+				*cut = adminapi.Cut{Sessions: export.Sessions, Counter: export.Counter, HashSlots: status.HashSlots, Moving: holdsSessionsInTransit(status.Moves)}
 				cut.DatedIDs, cut.Births = export.DatesIDs, export.Births
 				cut.AwaitsRepair = len(status.Unrepaired) > 0
 			}
 			answer(export, err)
 		})
 	})
+}
+
+// sendExport has the loop take an export and describe it. This goroutine encodes and sends it, at the pace at which the operator's command reads.
+func (s *server) sendExport(w http.ResponseWriter, r *http.Request, take func(*adminapi.Cut, func(*session.Export, error))) error {
+	switch challenge, err := s.backups.begin(r.URL.Query().Get("challenge")); {
+	case err != nil:
+		return err
+	case challenge != "":
+		w.Header().Set(adminapi.ChallengeHeader, challenge)
+		return refusal{http.StatusConflict, "sign the call again, with this voter's challenge"}
+	}
+	defer s.backups.end()
+	protectFromEviction(w, r)
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Time{})
+	var cut adminapi.Cut
+	// The answer is always awaited, since an export must be closed.
+	export, err := ask(context.WithoutCancel(r.Context()), s, whileTheClientWaits, func(answer func(*session.Export, error)) { take(&cut, answer) })
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer export.Close()
 	if !r.URL.Query().Has("replies") {
@@ -104,18 +110,10 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) (any, 
 	s.log.Info("sending a backup", "to", r.RemoteAddr, "sessions", cut.Sessions)
 	w.Header().Set(adminapi.CutHeader, string(binfmt.JSON(cut)))
 	w.Header().Set("Content-Type", "application/octet-stream")
-	control := http.NewResponseController(w)
-	_ = control.SetReadDeadline(time.Time{})
-	piece := make([]byte, 0, session.PieceBytes+session.PieceBytes/8)
-	for more := true; more && err == nil; more = len(piece) > 0 {
-		piece = export.Next(piece)
-		_ = control.SetWriteDeadline(time.Now().Add(pieceTimeout))
-		err = backup.WritePiece(w, piece)
-	}
-	if err != nil {
+	if err := backup.WriteExport(w, export, func() { _ = control.SetWriteDeadline(time.Now().Add(pieceTimeout)) }); err != nil {
 		s.log.Warn("a backup was cut short", "to", r.RemoteAddr, "error", err)
 	}
-	return nil, nil
+	return nil
 }
 
 // holdsSessionsInTransit leaves out a parcel that has only begun to arrive. Its source answers for those sessions,

@@ -14,5 +14,5 @@
 //
 // Read manifest.go and piece.go for the format, then writer.go and reader.go.
 // The files are kept in a folder (folder.go), or in one stream (stream.go).
-// split.go divides a backup among another set of groups.
+// split.go divides a backup among another set of groups. salvage.go has the same files for the copies that old logs hold.
 package backup

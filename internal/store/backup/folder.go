@@ -176,7 +176,7 @@ func (b *Backup) Prune(ctx context.Context, keep int) (pruned []string, err erro
 			continue
 		}
 		other, err := Open(filepath.Join(parent, entry.Name()))
-		if err == nil && other.Fleet == b.Fleet && newestFirst(b, other) < 0 {
+		if err == nil && other.Fleet == b.Fleet && !other.IsSalvage() && newestFirst(b, other) < 0 {
 			older = append(older, other)
 		}
 	}

@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/writeid"
 )
 
 const (
-	// format is the newest. It added remembered replies, and a backup without any has firstFormat.
+	// format is the newest of a backup. It added remembered replies, and a backup without any has firstFormat.
 	format, firstFormat = 2, 1
 	manifestFile        = "manifest.json"
 	sumsFile            = "SHA256SUMS"
@@ -55,6 +56,8 @@ type Part struct {
 	AwaitsRepair bool `json:"awaits_repair,omitzero"`
 	// MayHideReturn is set if a recovery below feature level 4, which closes nothing, may have done the same.
 	MayHideReturn bool `json:"may_hide_return,omitzero"`
+	// Last is where the log ended, in a salvage.
+	Last storage.EntryID `json:"last,omitzero"`
 
 	File   string `json:"file"`
 	Bytes  int64  `json:"bytes"`
@@ -131,7 +134,7 @@ func (m *Manifest) check() error {
 	var all []keyspace.Range
 	covered := 0
 	for _, p := range m.Parts {
-		if p.File != m.fileOf(p.Group) || p.Counter > maxCounter || keyspace.CheckRanges(p.HashSlots) != nil ||
+		if p.File != m.fileOf(p.Group) || p.Sessions < 0 || p.Counter > maxCounter || keyspace.CheckRanges(p.HashSlots) != nil ||
 			slices.ContainsFunc(p.Births, func(s writeid.Span) bool { return !s.Valid() }) {
 			return fmt.Errorf("its entry for group %d is malformed", p.Group)
 		}
@@ -140,7 +143,7 @@ func (m *Manifest) check() error {
 		}
 	}
 	slices.SortFunc(all, func(a, b keyspace.Range) int { return a.First - b.First })
-	if keyspace.CheckRanges(all) != nil || covered != keyspace.HashSlots {
+	if !m.IsSalvage() && (keyspace.CheckRanges(all) != nil || covered != keyspace.HashSlots) {
 		return errors.New("its groups do not cover every hash slot exactly once")
 	}
 	return nil

@@ -74,8 +74,8 @@ func open(dir string, from source) (*Backup, error) {
 	digest := sha256.Sum256(text)
 	b.ID = idOf(text)
 	switch err := json.Unmarshal(text, &b.Manifest); {
-	case b.Format > format && bytes.Contains(sums, hex.AppendEncode(nil, digest[:])):
-		return nil, fmt.Errorf("the backup in %s has format %d, and this version reads %d: use a newer muster", dir, b.Format, format)
+	case b.Format > salvageFormat && bytes.Contains(sums, hex.AppendEncode(nil, digest[:])):
+		return nil, fmt.Errorf("the backup in %s has format %d, and this version reads %d: use a newer muster", dir, b.Format, salvageFormat)
 	case err != nil:
 		return nil, b.damaged(manifestFile, err)
 	case !bytes.Equal(sums, b.sums(text)):
@@ -241,7 +241,7 @@ func (p *Part) read(r io.Reader, item func(*session.Item) error, piece func([]by
 		}
 		return piece(items, sessions)
 	})
-	if err == nil && sessions != p.Sessions {
+	if err == nil && sessions != p.Sessions && p.Sessions != uncounted {
 		return fmt.Errorf("it holds %d sessions, and should hold %d", sessions, p.Sessions)
 	}
 	return err

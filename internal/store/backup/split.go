@@ -94,6 +94,9 @@ func (x *aliasIndex) add(alias []byte, at place) (first bool) {
 // It calls advance, from several goroutines, with the number of further sessions that it has read.
 // keep has the codes of the [Carrier]s that the operator has chosen.
 func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(sessions int), keep ...string) (*Split, error) {
+	if b.IsSalvage() {
+		return nil, b.errIsSalvage()
+	}
 	s := &Split{Backup: b, ID: b.ID, Shares: make([]Share, m.Groups()), keyspace: m, keepers: map[string]place{}}
 	s.shared = map[sharedKey]session.Item{}
 	var mu sync.Mutex // for s

@@ -87,9 +87,26 @@ func (f streamFile) Write(p []byte) (int, error) {
 
 func (streamFile) Close() error { return nil }
 
-// OpenStream is Open for a stream. A restore reads a backup twice, and changes nothing until it has read it once. So
+// OpenStream is Open for a stream.
+func OpenStream(r io.Reader, scratch string) (*Backup, error) { return Only(OpenStreams(r, scratch)) }
+
+// Only takes the results of OpenStreams, for a caller that has use for just one.
+func Only(all []*Backup, err error) (*Backup, error) {
+	if err != nil {
+		return nil, err
+	} else if len(all) > 1 {
+		return nil, errDamagedStream(errMoreAfterEnd)
+	}
+	return all[0], nil
+}
+
+func errDamagedStream(why error) error {
+	return fmt.Errorf("the backup in %s is damaged: %w; send it again, or use another backup", streamName, why)
+}
+
+// OpenStreams opens one or more that follow each other. A restore reads a backup twice, and changes nothing until it has read it once. So
 // unless r is a file, the stream is first copied, still encrypted, to a file without a name in the folder scratch.
-func OpenStream(r io.Reader, scratch string) (*Backup, error) {
+func OpenStreams(r io.Reader, scratch string) (all []*Backup, _ error) {
 	file := regularFile(r)
 	if file == nil {
 		var err error
@@ -99,11 +116,22 @@ func OpenStream(r io.Reader, scratch string) (*Backup, error) {
 				"set TMPDIR to a folder with room for it", scratch, err)
 		}
 	}
-	files, err := indexStream(file)
+	info, err := file.Stat()
 	if err != nil {
-		return nil, fmt.Errorf("the backup in %s is damaged: %w; send it again, or use another backup", streamName, err)
+		return nil, err
 	}
-	return open(streamName, files)
+	for at := int64(0); at < info.Size() || len(all) == 0; {
+		files, end, err := indexStream(file, at, info.Size())
+		if err != nil {
+			return nil, errDamagedStream(err)
+		}
+		b, err := open(streamName, files)
+		if err != nil {
+			return nil, err
+		}
+		all, at = append(all, b), end
+	}
+	return all, nil
 }
 
 func spool(r io.Reader, scratch string) (*os.File, error) {
@@ -124,18 +152,15 @@ func spool(r io.Reader, scratch string) (*os.File, error) {
 // A streamIndex has, by name, where each file's bytes are.
 type streamIndex map[string][]*io.SectionReader
 
-var errTruncatedStream = errors.New("it is truncated")
+var errTruncatedStream, errMoreAfterEnd = errors.New("it is truncated"), errors.New("there is more after its end")
 
-func indexStream(file *os.File) (streamIndex, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	var at int64
+// indexStream reads the one that begins at an offset in a file of some size.
+func indexStream(file *os.File, begin, size int64) (_ streamIndex, end int64, err error) {
+	at := begin
 	next := func(n int) []byte {
 		data := make([]byte, n)
 		at += int64(n)
-		if err == nil && at > info.Size() {
+		if err == nil && at > size {
 			err = errTruncatedStream
 		} else if err == nil {
 			_, err = file.ReadAt(data, at-int64(n))
@@ -143,8 +168,10 @@ func indexStream(file *os.File) (streamIndex, error) {
 		return data
 	}
 	magic := next(len(streamMagic))
-	if err == nil && string(magic) != streamMagic {
-		return nil, errors.New("it is not what `muster backup --to -` writes, or is from a newer version")
+	if begin > 0 && string(magic) != streamMagic {
+		return nil, 0, errMoreAfterEnd
+	} else if err == nil && string(magic) != streamMagic {
+		return nil, 0, errors.New("it is not what `muster backup --to -` writes, or is from a newer version")
 	}
 	index := streamIndex{}
 	for err == nil && len(index[sumsFile]) == 0 {
@@ -157,13 +184,10 @@ func indexStream(file *os.File) (streamIndex, error) {
 		}
 		at += length
 	}
-	switch {
-	case err == nil && at > info.Size():
+	if err == nil && at > size {
 		err = errTruncatedStream
-	case err == nil && at < info.Size():
-		err = errors.New("there is more after its end")
 	}
-	return index, err
+	return index, at, err
 }
 
 func (x streamIndex) open(name string) (io.ReadCloser, int64, error) {

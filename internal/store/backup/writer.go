@@ -35,6 +35,7 @@ type Writer struct {
 	to         destination
 	recipients []age.Recipient
 	key        ed25519.PrivateKey
+	isSalvage  bool
 
 	mu       sync.Mutex
 	manifest Manifest
@@ -92,6 +93,9 @@ type SourceError struct{ error }
 // MayHideReturn, and numbers the cuts in the order in which it made them. After each piece, Add calls stored.
 func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(sessions, bytes int) error) error {
 	part.File = w.manifest.fileOf(part.Group)
+	if w.isSalvage {
+		part.Sessions = uncounted
+	}
 	file, err := w.to.create(part.File)
 	if err != nil {
 		return err
@@ -129,11 +133,11 @@ func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(ses
 	if err := cmp.Or(finish(), buffered.Flush(), file.Close()); err != nil {
 		return err
 	}
-	part.Bytes, part.SHA256 = int64(*size), hex.EncodeToString(sum.Sum(nil))
+	part.Sessions, part.Bytes, part.SHA256 = found, int64(*size), hex.EncodeToString(sum.Sum(nil))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if hasReplies {
-		w.manifest.Format = format
+		w.manifest.Format = max(w.manifest.Format, format)
 	}
 	w.manifest.Parts, w.order[part.Group] = append(w.manifest.Parts, part), cutNumber
 	return nil

@@ -37,7 +37,7 @@ func (d *Deed) Covers(o *Ownership) bool { return d.shows(o.Map.firstGroups, o.M
 
 // Forgets reports whether the deed lacks a hash slot that a group serves, and has in its present deed.
 func (d *Deed) Forgets(o *Ownership) bool {
-	return o.Deed != nil && !d.shows(o.Map.firstGroups, o.Map.agreed(o.Deed.HashSlots))
+	return o.Deed != nil && !d.shows(o.Map.firstGroups, o.Map.Agreed(o.Deed.HashSlots))
 }
 
 // IsProved reports whether a voter that has just started would believe the group's claim to all that it serves.

@@ -141,8 +141,8 @@ func (m Map) overruled(record []Range) []Range {
 	})
 }
 
-// agreed returns the parts of some ranges that have the same owner and epoch in m.
-func (m Map) agreed(ranges []Range) []Range {
+// Agreed returns the parts of some ranges that have the same owner and epoch in m.
+func (m Map) Agreed(ranges []Range) []Range {
 	return m.where(ranges, func(own, r Range) bool { return own.Group == r.Group && own.Epoch == r.Epoch })
 }
 
@@ -160,7 +160,7 @@ func (m Map) where(ranges []Range, test func(own, r Range) bool) (parts []Range)
 
 // Before returns the map as it was before a move, for those of its hash slots that have not moved on.
 func (m Map) Before(move *Move) Map {
-	last := Move{Source: move.Source, HashSlots: m.agreed(move.HashSlots)}
+	last := Move{Source: move.Source, HashSlots: m.Agreed(move.HashSlots)}
 	return m.Replace(last.before())
 }
 

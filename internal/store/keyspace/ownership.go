@@ -43,7 +43,7 @@ func (o *Ownership) CaughtUpWith(other *Ownership) *Ownership {
 	unseen := slices.DeleteFunc(slices.Clone(other.Frozen), func(m Move) bool { return len(o.Map.overruled(m.HashSlots)) == 0 })
 	for _, m := range append(unseen, o.Frozen...) {
 		// If this cuts the move, an operator must sign it again.
-		m.HashSlots = Select(next.Map.agreed(m.HashSlots), func(hashSlot int) bool { return !next.IsFrozen(hashSlot) })
+		m.HashSlots = Select(next.Map.Agreed(m.HashSlots), func(hashSlot int) bool { return !next.IsFrozen(hashSlot) })
 		if len(m.HashSlots) > 0 {
 			next.Frozen = append(next.Frozen, m)
 		}

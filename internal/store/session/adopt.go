@@ -22,9 +22,9 @@ const RedoLevel = 6
 
 // Adopt gives the store the hash slots that its group's records show, as part of a founding whose log may have lost any of its moves.
 //
-// A hash slot keeps its contents only if the log and the records both claim it, at the same epoch unless it is carried. The frozen ones are
-// packed again, empty if need be. Adopt reports whether it has dropped any session or reservation.
-func (s *Store) Adopt(want *keyspace.Ownership, carried ...keyspace.Range) (gaveUp bool) {
+// A hash slot keeps its contents only if the log and the records both claim it, at the same epoch unless it is carried. Any other gets what the
+// salvaged pieces have of it. The frozen ones are packed again, empty if need be. Adopt reports whether it has dropped any session or reservation.
+func (s *Store) Adopt(want *keyspace.Ownership, carried []keyspace.Range, salvaged [][]byte) (gaveUp bool) {
 	ms, first := &s.moves, want.Map.FirstGroups()
 	if ms.ownership == nil && want.Group < first && len(want.Map.Moved()) == 0 && want.Bar == (keyspace.Bar{}) && want.Deed == nil {
 		return false // without a map, no op has to look its hash slot up
@@ -38,6 +38,7 @@ func (s *Store) Adopt(want *keyspace.Ownership, carried ...keyspace.Range) (gave
 	losses := want.Losses(had).Without(carried)
 	gaveUp = s.removeRows(func(hashSlot int) bool { return keyspace.Contains(losses.Deleted, hashSlot) })
 	ms.tenures.restart(losses.Missing)
+	s.loadSalvaged(salvaged, losses.Missing)
 
 	ms.outgoing, ms.incoming, s.absences = nil, nil, absences{} // a source that has a parcel sends it again
 	for _, m := range want.Frozen {

@@ -151,6 +151,9 @@ type Export struct {
 	replies  replyQueue
 	// served is by hash slot. Replies stay behind for a while after a move, and one about a consumer or an owner has its name's in every group.
 	served []bool
+	// isPartial means that the sessions of the other hash slots are left out too. It and parcels are for [Store.ExportCopy].
+	isPartial bool
+	parcels   []exportedParcel
 }
 
 // Export is as cheap as [Store.View].
@@ -163,11 +166,15 @@ func (s *Store) Export() *Export {
 
 // ExportWithReplies also includes the remembered replies of the hash slots that [Store.OwnershipIn] gives.
 func (s *Store) ExportWithReplies(firstGroups, group int) *Export {
-	e, own := s.Export(), s.OwnershipIn(firstGroups, group)
+	return s.exportHashSlots(s.OwnershipIn(firstGroups, group).Serves)
+}
+
+func (s *Store) exportHashSlots(chosen func(hashSlot int) bool) *Export {
+	e := s.Export()
 	e.replies, e.served = s.replies.clone(), make([]bool, keyspace.HashSlots)
 	e.HasReplies = !s.RepliesLackHashSlots()
 	for hashSlot := range e.served {
-		e.served[hashSlot] = own.Serves(hashSlot)
+		e.served[hashSlot] = chosen(hashSlot)
 	}
 	return e
 }
@@ -190,27 +197,34 @@ func (e *Export) Next(buf []byte) []byte {
 		if r.expired(e.now) {
 			continue // with no time left, it would pass for one that never expires
 		}
-		it := Item{
-			Kind: SessionItem, Key: r.key, Owner: r.owner,
-			Labels: r.labels.withoutInheritance().stoppedAt(e.now), // a restore reserves each alias for its own session
-			Type:   r.typ, Value: r.value, TTL: max(r.deadline-e.now, 0),
+		if !e.isPartial || e.served[keyspace.HashSlot(r.key)] {
+			buf = r.appendItem(buf, r.labels.stoppedAt(e.now), max(r.deadline-e.now, 0))
 		}
-		buf = it.Append(buf)
 	}
-	return e.appendReplies(buf)
+	return e.appendParcels(e.appendReplies(buf))
+}
+
+// appendItem takes the labels with their timers stopped. A restore reserves each alias for its own session.
+func (r *record) appendItem(piece []byte, labels Labels, ttl time.Duration) []byte {
+	it := Item{Kind: SessionItem, Key: r.key, Owner: r.owner, Labels: labels.withoutInheritance(), Type: r.typ, Value: r.value, TTL: ttl}
+	return it.Append(piece)
 }
 
 func (e *Export) appendReplies(buf []byte) []byte {
-	var encoded [replyBytes]byte
 	for ; e.replies.len > 0 && len(buf) < PieceBytes; e.replies.pop() {
 		r := e.replies.at(0)
 		if hashSlot, known := r.hashSlot(); known && hashSlot < len(e.served) && e.served[hashSlot] && !r.forgotten(e.now) {
-			veiled := r.forBackup()
-			it := Item{Kind: ReplyItem, Value: appendReply(encoded[:0], &veiled), TTL: time.Duration(r.until)*time.Second - e.now}
-			buf = it.Append(buf)
+			buf = r.appendItem(buf, time.Duration(r.until)*time.Second-e.now)
 		}
 	}
 	return buf
+}
+
+func (r *reply) appendItem(piece []byte, ttl time.Duration) []byte {
+	var encoded [replyBytes]byte
+	veiled := r.forBackup()
+	it := Item{Kind: ReplyItem, Value: appendReply(encoded[:0], &veiled), TTL: ttl}
+	return it.Append(piece)
 }
 
 // Close lets the store overwrite in place again.

@@ -97,7 +97,7 @@ func TestAGroupThatIsFoundedWithNoHashSlotForgetsItsConsumersAndFences(t *testin
 	s.addFence([]byte("smf"), nil, 0)
 	create(s, 0, 1, time.Second)
 	s.Advance(time.Minute)
-	s.Adopt(&keyspace.Ownership{Map: keyspace.Even(1).With(keyspace.Range{Last: keyspace.HashSlots - 1, Group: 1, Epoch: 1})})
+	s.Adopt(&keyspace.Ownership{Map: keyspace.Even(1).With(keyspace.Range{Last: keyspace.HashSlots - 1, Group: 1, Epoch: 1})}, nil, nil)
 	if len(s.feed.consumers)+len(s.selective.feeds)+s.Fences() > 0 {
 		t.Errorf("it keeps %d consumers, %d selections and %d fences", len(s.feed.consumers), len(s.selective.feeds), s.Fences())
 	}
@@ -130,7 +130,7 @@ func TestAGapLeavesWithAGroupsLastHashSlots(t *testing.T) {
 		}
 		source.FinishPacking()
 		if foundedMeanwhile {
-			source.Adopt(source.moves.ownership)
+			source.Adopt(source.moves.ownership, nil, nil)
 		}
 		pieces, name := source.Shipment(everything, nil).Pieces()
 		if level := StageOp(everything, name, 0, len(pieces), pieces).Level(); level < LossesLevel {

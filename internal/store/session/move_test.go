@@ -313,11 +313,11 @@ func TestAFoundingSaysThatItGivesUpSessionsThoughItsStoreGrows(t *testing.T) {
 	do(s, Op{Kind: Set, Key: []byte("a")})
 	do(s, *MoveOp(Freeze, m))
 	s.FinishPacking()
-	if s.Adopt(s.Ownership()) {
+	if s.Adopt(s.Ownership(), nil, nil) {
 		t.Error("it gives up sessions to a record that it agrees with")
 	}
 	before := s.Memory()
-	gaveUp := s.Adopt(&keyspace.Ownership{Map: keyspace.Even(1).With(keyspace.Range{First: keyspace.HashSlots / 2, Last: keyspace.HashSlots - 1, Epoch: 2})})
+	gaveUp := s.Adopt(&keyspace.Ownership{Map: keyspace.Even(1).With(keyspace.Range{First: keyspace.HashSlots / 2, Last: keyspace.HashSlots - 1, Epoch: 2})}, nil, nil)
 	if s.Len() != 200 || s.Memory() < before || !gaveUp {
 		t.Errorf("[lost-write] %d of 201 sessions take %d bytes, after %d. It says that it gave some up: %v", s.Len(), s.Memory(), before, gaveUp)
 	}

@@ -102,6 +102,10 @@ func (s *Store) load(it *Item) error {
 	if !it.Kind.OfEveryGroup() && !s.moves.servesHashSlot(it.HashSlot()) {
 		return errNotLoaded
 	}
+	return s.storeItem(it)
+}
+
+func (s *Store) storeItem(it *Item) error {
 	status := OK
 	switch it.Kind {
 	case SessionItem:

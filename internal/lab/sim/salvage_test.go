@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/operate/rescue"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/serve/courier"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// stillHas insists that a group serves a session which it has been brought.
+func stillHas(f *Fleet, group int, key string) {
+	var reply Reply
+	f.Await("the owner answers", func() bool { reply = answerOf(f, group, get(key)); return reply.Refusal == nil })
+	f.Require(key+" is still there", reply.Status == session.OK)
+}
+
+func carryOut(f *Fleet, plan *rescue.Plan) {
+	f.Require("the plan gives up no copy", !plan.GivesUpCopies())
+	for _, part := range slices.Concat(plan.Stages...) {
+		f.Require("the plan starts no hash slot empty", len(part.Missing) == 0)
+		awaitPart(f, plan, part)
+	}
+}
+
+// bar begins a shrink to one group, after which no move is made again to another.
+func bar(f *Fleet) {
+	askGroup(f, 0, *session.AmendOp(&keyspace.Amendment{FirstGroups: 1, Bar: keyspace.Bar{Serial: 1, From: 1}}))
+}
+
+func TestARollbackDuringASecondMoveKeepsTheOnlySessions(t *testing.T) {
+	ownersScenario(t, 3, func(f *Fleet, _ func()) {
+		rollBackAcross(f, func() {
+			moveTo(f, 1)
+			f.catch = func(*courier.Batch) bool { return true }
+			instruct(f, f.Sign(2, ue))
+		})
+		f.catch = nil
+		recoverAllLosingNoHashSlot(f)
+		servedBy(f, 2)
+		stillHas(f, 2, "ue")
+	})
+}
+
+func TestAGroupThatIsBeingRetiredGetsItsSessionsBack(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		var lost Reply
+		rollBackAcross(f, func() {
+			moveTo(f, 1)
+			bar(f)
+			lost = askGroup(f, 1, create(f.World, "{ue}lost"))
+		})
+		recoverAllLosingNoHashSlot(f)
+		servedBy(f, 1)
+		stillHas(f, 1, "ue")
+		f.Require("its fence is above every lost one", answerOf(f, 1, get("ue")).Fence > lost.Fence)
+	})
+}
+
+func TestATargetThatCanAwaitNoParcelTakesItFromItsServingSource(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		target, m := f.Groups[1], f.Sign(1, ue)
+		confirmed := false
+		f.holdReceipt = func(r courier.Receipt, _ func()) bool {
+			confirmed = confirmed || r.Stage == keyspace.Installed && !r.Unsettled
+			return confirmed
+		}
+		instruct(f, m)
+		f.Await("the target confirms", func() bool { return confirmed })
+		bar(f)
+		f.Run(second)
+		f.Destroy(target, noDisks)
+		staysLatched(target)
+		f.holdReceipt = nil
+		carryOut(f, awaitRecoveryPlan(target))
+		stillHas(f, 1, "ue")
+	})
+}
+
+func TestNoPlanGivesUpACopyWithoutSayingSo(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAcross(f, func() { moveTo(f, 1); bar(f) })
+		holder, owner := awaitRecoveryPlan(f.Groups[0]), awaitRecoveryPlan(f.Groups[1])
+		f.Require("the holder's plan names the owner", slices.Equal(holder.Groups[0].NeededBy, []int{1}))
+		f.Require("the owner's plan names the group that it has not read", slices.Equal(owner.Groups[0].Forgone, []int{0}))
+
+		holder.Saved = f.Salvage(holder.Found...)
+		carryOut(f, rescue.NewPlan(f.operator(), holder.Evidence, false))
+		f.Await("the holder serves", f.allReady)
+		owner = awaitRecoveryPlan(f.Groups[1])
+		f.Require("the owner's plan still names it", slices.Equal(owner.Groups[0].Forgone, []int{0}))
+		later := save(f.World, "later")
+		owner.Saved = holder.Saved
+		carryOut(f, rescue.NewPlan(f.operator(), owner.Evidence, false))
+		stillHas(f, 1, "ue")
+		later()
+	})
+}
+
+func TestASalvageTakesTheLatestCopy(t *testing.T) {
+	ownersScenario(t, 3, func(f *Fleet, _ func()) {
+		disks := [3][roster.Slots]*Directory{0: f.BackUp(), 2: f.Groups[2].BackUp()}
+		moveTo(f, 1)
+		save(f.Groups[1], "{ue}later")
+		f.Run(second)
+		disks[1] = f.Groups[1].BackUp()
+		moveTo(f, 2)
+		bar(f)
+		f.Run(5 * second)
+		for group, w := range f.Groups {
+			f.Destroy(w, disks[group])
+			staysLatched(w)
+		}
+		unheard := examineAll(f)
+		unheard.Found = slices.Delete(unheard.Found, 1, 2)
+		f.Require("an earlier copy needs the operator's word", rescue.NewPlan(f.operator(), unheard, false).GivesUpCopies())
+		recoverAllLosingNoHashSlot(f)
+		stillHas(f, 2, "{ue}later")
+	})
+}
+
+func TestNoEraBeginsWithoutTheSessionsThatItsOrderNames(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAcross(f, func() { moveTo(f, 1); bar(f) })
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		w, part := f.Groups[1], plan.Stages[0][0]
+		era, r := w.Roster().Era, plan.Begin(part)
+		w.recovering = r
+		w.prepare(r, part, func() {
+			r.Sent.Pieces++
+			w.recover(r, w.processes[0], part.Finding, w.now)
+		})
+		f.Throughout(10*second, "it is not founded", func() bool { return w.Roster().Era == era })
+		staysLatched(w)
+		recoverAllLosingNoHashSlot(f)
+		stillHas(f, 1, "ue")
+	})
+}
+
+// rollBackAnExchange leaves group 0 owning "ue", and group 1 "other", while each one's disks have the other's session.
+func rollBackAnExchange(f *Fleet, then func()) {
+	save(f.World, "other")
+	moveTo(f, 1)
+	f.Run(second)
+	rollBackAcross(f, func() {
+		moveTo(f, 0)
+		f.Finish(f.Sign(1, hashSlotOf([]byte("other"))))
+		then()
+	})
+}
+
+func keepsBothSides(f *Fleet) {
+	f.Await("every parcel has arrived", func() bool { return len(f.awaitCensus().Frozen) == 0 })
+	servedBy(f, 0)
+	stillHas(f, 0, "ue")
+	stillHas(f, 1, "other")
+}
+
+func TestARollbackAcrossAnExchangeOfHashSlotsKeepsBothSidesSessions(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAnExchange(f, func() {})
+		recoverAllLosingNoHashSlot(f)
+		keepsBothSides(f)
+	})
+}
+
+func TestTheNextPlanFinishesAnInterruptedExchange(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAnExchange(f, func() {})
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		awaitPart(f, plan, plan.Stages[0][0])
+		f.Recover(f.Groups[1])
+		keepsBothSides(f)
+	})
+}
+
+func TestAnInterruptedExchangeLosesNothingThoughItsFirstGroupStopsAgain(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAnExchange(f, func() {})
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		awaitPart(f, plan, plan.Stages[0][0])
+		f.Run(second)
+		f.Destroy(f.World, f.BackUp())
+		staysLatched(f.World)
+		recoverAllLosingNoHashSlot(f)
+		keepsBothSides(f)
+	})
+}
+
+func TestAHashSlotHasOneOwnerThoughAnExchangeIsCutShortByBetterDisks(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		var better [roster.Slots]*Directory
+		rollBackAnExchange(f, func() { f.Run(second); better = f.Groups[1].BackUp() })
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		awaitPart(f, plan, plan.Stages[0][0])
+		f.Disaster(f.Groups[1], better)
+		keepsBothSides(f)
+		requireLapsed(f, plan.Stages[1][0])
+	})
+}
+
+// No move is made again to either group, so the one that is founded last must get its copy from a file.
+func TestAnExchangeThatNoOrderOfFoundingsKeepsNeedsASalvage(t *testing.T) {
+	ownersScenario(t, 3, func(f *Fleet, _ func()) {
+		other := hashSlotOf([]byte("other"))
+		save(f.World, "other")
+		moveTo(f, 1)
+		f.Finish(f.Sign(2, other))
+		f.Run(second)
+		rollBackAcross(f, func() { moveTo(f, 2); f.Finish(f.Sign(1, other)); bar(f) })
+		e := examineAll(f)
+		f.Require("the plan says that it would give a copy up", rescue.NewPlan(f.operator(), e, false).GivesUpCopies())
+		e.Saved = f.Salvage(e.Found...)
+		carryOut(f, rescue.NewPlan(f.operator(), e, false))
+		stillHas(f, 2, "ue")
+		stillHas(f, 1, "other")
+	})
+}

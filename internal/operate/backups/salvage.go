@@ -1,0 +1,156 @@
+package backups
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/recovery"
+	"example.com/muster/internal/operate/rescue"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/store/backup"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
+)
+
+var everyHashSlot = []keyspace.Range{{Last: keyspace.HashSlots - 1}}
+
+// Salvage saves the log from which each stopped group would be recovered. It changes nothing, and leaves the groups that serve alone.
+func Salvage(ctx context.Context, c *admin.Client, o BackupOptions) (*backup.Backup, error) {
+	key, err := c.Config.OperatorKey()
+	if err != nil {
+		return nil, err
+	}
+	found := recovery.ExamineStopped(ctx, c)
+	for _, f := range found {
+		if f.Err != nil {
+			return nil, fmt.Errorf("group %d: %w", f.Group.Number, f.Err)
+		} else if len(f.Survey.Sides) > 0 {
+			return nil, fmt.Errorf("the disks of group %d hold several histories: see `%s`, and read a disk of the one to keep with --data",
+				f.Group.Number, c.RecoverCommand(f.Group.Number))
+		}
+	}
+	found = slices.DeleteFunc(found, func(f rescue.Finding) bool {
+		return f.Survey.Serving || f.Survey.Slots[f.Survey.Winner].Last.Index == 0
+	})
+	if len(found) == 0 {
+		return nil, errors.New("no latched group has a log: start its voters, or read their disks with --data")
+	}
+	return o.salvage(c.Config.Name, func(w *backup.Writer) error {
+		w.SignWith(key)
+		for _, f := range found {
+			cut, pieces, err := recovery.OpenCopy(ctx, c, f.Group.Number, f.Survey, everyHashSlot)
+			if err != nil {
+				return err
+			}
+			if err := addCopy(ctx, w, backup.Part{Group: f.Group.Number, HashSlots: cut.HashSlots, Last: cut.Last}, pieces); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// SalvageDisks saves the latest log of each group that has one in some data directories. It needs no fleet, and writes nothing to those.
+func SalvageDisks(ctx context.Context, paths []string, o BackupOptions) (*backup.Backup, error) {
+	var logs []storedLog
+	for _, path := range paths {
+		found, err := logsIn(path)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		logs = append(logs, found...)
+	}
+	slices.SortFunc(logs, func(a, b storedLog) int { return cmp.Or(a.Group-b.Group, b.log.Last.Compare(a.log.Last)) })
+	if i := slices.IndexFunc(logs, func(l storedLog) bool { return l.Fleet != logs[0].Fleet }); i >= 0 {
+		return nil, fmt.Errorf("those disks are of two fleets, %s and %s", logs[0].Fleet, logs[i].Fleet)
+	}
+	return o.salvage(logs[0].Fleet, func(w *backup.Writer) error {
+		for _, l := range slices.CompactFunc(logs, func(a, b storedLog) bool { return a.Group == b.Group }) {
+			if err := l.addTo(ctx, w); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// A storedLog is the best that one voter has in a directory.
+type storedLog struct {
+	storage.Identity
+	disk *storage.Dir
+	log  *storage.LogInfo
+}
+
+// logsIn returns at least one, or an error.
+func logsIn(path string) (logs []storedLog, _ error) {
+	all, err := storage.Open(storage.OS, path, storage.Identity{}, nil).ReadManifests()
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range slices.DeleteFunc(all.Foreign, func(id storage.Identity) bool { return witness.Is(id.Group) }) {
+		disk := storage.Open(storage.OS, path, id, nil)
+		found, err := disk.ScanLogs()
+		if err != nil {
+			return nil, err
+		} else if found.Log != nil {
+			logs = append(logs, storedLog{id, disk, found.Log})
+		}
+	}
+	if len(logs) == 0 {
+		return nil, errors.New("it has no log of a data group: give --data the directory that `muster serve` used for one voter")
+	}
+	return logs, nil
+}
+
+func (l storedLog) addTo(ctx context.Context, w *backup.Writer) error {
+	state, err := replica.Load(l.disk, l.log, 0)
+	if err != nil {
+		return fmt.Errorf("%v: %w", l.Identity, err)
+	}
+	store := state.WholeLog()
+	part, export := backup.Part{Group: l.Group, HashSlots: store.Claims(l.Group), Last: l.log.Last}, store.ExportCopy(store.Claims(l.Group))
+	pieces, sink := io.Pipe()
+	go func() {
+		defer export.Close()
+		sink.CloseWithError(backup.WriteExport(sink, export, func() {}))
+	}()
+	return addCopy(ctx, w, part, pieces)
+}
+
+func addCopy(ctx context.Context, w *backup.Writer, part backup.Part, pieces io.ReadCloser) error {
+	defer pieces.Close()
+	part.CutAt = time.Now().UTC()
+	if err := w.Add(part, part.Group, pieces, func(int, int) error { return ctx.Err() }); err != nil {
+		return fmt.Errorf("group %d: %w", part.Group, err)
+	}
+	return nil
+}
+
+func (o BackupOptions) salvage(fleet string, addParts func(*backup.Writer) error) (*backup.Backup, error) {
+	w, err := o.create(fleet)
+	if err != nil {
+		return nil, err
+	}
+	defer w.Discard()
+	w.MakeSalvage()
+	if err := addParts(w); err != nil {
+		return nil, err
+	}
+	return w.Finish()
+}
+
+// PrintSalvage writes what a salvage's manifest says.
+func PrintSalvage(p admin.Printer, b *backup.Backup) {
+	p.Printf("The salvage in %s has these logs of %s:\n", b.Dir, b.Fleet)
+	for _, part := range b.Parts {
+		p.Printf("  Group %d, to entry %d of term %d, with %s.\n", part.Group, part.Last.Index, part.Last.Term, admin.Count(part.Sessions, "session"))
+	}
+	p.Printf("  %s\n", describeEncryption(b))
+}

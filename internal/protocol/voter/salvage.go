@@ -1,0 +1,62 @@
+package voter
+
+import (
+	"errors"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/storage"
+)
+
+// This file has a voter's two parts in a salvage (session/salvage.go): it gives its copy of some
+// hash slots to the operator, or keeps what the operator has brought until it founds an era with that.
+
+// A Copy is what one process has of some hash slots. The caller must close it.
+type Copy struct {
+	*session.Export
+	// HashSlots are all those that it has, at their epochs, and Last is where its log ends.
+	HashSlots []keyspace.Range
+	Last      storage.EntryID
+}
+
+// ExportCopy calls done with the copy in this process's log or, if its group has a leader, in the state that a quorum confirms.
+func (v *Voter) ExportCopy(now time.Duration, hashSlots []keyspace.Range, done func(Copy, error)) {
+	copyOf := func(s *session.Store, last storage.EntryID) Copy {
+		return Copy{s.ExportCopy(hashSlots), s.Claims(v.cfg.Group), last}
+	}
+	if !v.isLed() {
+		state, last, err := v.readLog(now)
+		if err != nil {
+			done(Copy{}, err)
+			return
+		}
+		done(copyOf(state.WholeLog(), last), nil)
+		return
+	}
+	var c Copy
+	v.confirm(now, func() { c = copyOf(v.Sessions(), v.member().Applied) }, func(err error) {
+		if err != nil && c.Export != nil {
+			c.Close()
+		}
+		done(c, err)
+	})
+}
+
+// AddSalvaged keeps a piece, which must have passed [session.ReadItems]. The first of another name replaces all. A repeat does nothing.
+func (v *Voter) AddSalvaged(name string, index int, piece []byte) error {
+	s := &v.salvaged
+	if index == 0 && name != s.name {
+		*s = salvaged{name: name}
+	}
+	switch {
+	case v.isLed():
+		*s = salvaged{}
+		return errors.New("its group has a leader")
+	case name != s.name || index > len(s.pieces):
+		return errors.New("it has restarted, or another command has sent it other sessions")
+	case index == len(s.pieces):
+		s.pieces = append(s.pieces, piece)
+	}
+	return nil
+}
