@@ -196,6 +196,7 @@ and for [each series of runs](runs).
 - [dated-ids](dated-ids.md): Dated IDs
 - [dns](dns.md): Outlasting DNS
 - [older-words](older-words.md): Older words
+- [one-release-back](one-release-back.md): Running beside only the last release
 - [one-scanner-of-replies](one-scanner-of-replies.md): One scanner of replies
 - [open-bugs-of-the-store](open-bugs-of-the-store.md): Bugs of the store and its connectors that stay open
 - [operators-leads](operators-leads.md): Suspicions about the operator's tools that led to no fix

@@ -94,30 +94,24 @@ func TestAProgramBehindTheProxyNeedsNoIDAndMustDateItsOwn(t *testing.T) {
 }
 
 func TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished(t *testing.T) {
-	f, ours := newOlderFleet(t, 2)
-	theirs := f.Binary
-	f.Binary = ours
-	f.MustRun("upgrade", "--files-only", "hold")
-	f.MustRun("upgrade", "--files-only", "waive")
-	f.Binary = theirs
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2, Unenrolled: true})
+	ours := f.Binary
+	f.Binary = rigtest.Release(t, rigtest.MarkedRelease)
 	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
-	f.Binary = ours
 	count := 0
 	expectServed := func(id string) {
 		t.Helper()
 		count++
 		expectIncrement(t, f, id, fmt.Sprint(count, " <nil>"))
 	}
-	for slot := range p.groups[0] {
-		f.MustFail("upgrade every voter first", "upgrade", "--finish", "--force")
-		for _, voters := range p.groups {
-			f.Term(voters[slot])
-			voters[slot] = f.Start(voters[slot].Place)
-			f.AwaitReady(voters...)
-		}
-		expectServed(fmt.Sprint("undated ", slot))
+	expectServed("undated before")
+	f.Binary = ours
+	for _, voters := range p.groups {
+		rig.Kill(voters...)
+		rig.RestartAll(voters)
 	}
-	f.GiveWitnesses("upgrade")
+	f.GiveWitnesses()
 	p.resize(3) // an added group does as the others do
 	p.move(2)
 	f.Await("the finish is refused for a user that has just sent one", func() error {
@@ -129,15 +123,11 @@ func TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished(t *testing
 	dated := writeid.New()
 	expectServed(dated)
 
-	finishUpgrade(f)
+	finishUpgrade(t, f)
 	expectIncrement(t, f, dated, fmt.Sprint(count, " <nil>"))
 	for _, group := range []int{0, 1} {
 		expectIncrement(t, f, "undated", "must be dated")
 		expectServed(writeid.New())
 		p.move(group)
-	}
-	must(t, rig.Says(f.MustRun("upgrade", "--finish"), "nothing to finish"))
-	if out := f.AwaitStatus("rollback closed"); strings.Contains(out, "not finished") {
-		t.Errorf("the status says:\n%s", out)
 	}
 }

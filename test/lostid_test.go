@@ -327,7 +327,7 @@ func TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated(t *testi
 	update()
 	rig.Kill(all...)
 	rig.RestartAll(all)
-	f.GiveWitnesses("migrate")
+	f.GiveWitnesses()
 	p.AwaitReady(all...)
 	restore := operator.begin("restore", operator.planRestore(backup)...)
 	restore.await("opening")

@@ -10,9 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
@@ -24,18 +26,14 @@ var against = flag.String("against", "", "the `commit` to mix with this tree (de
 // newOlderFleet returns a fleet whose voters and commands are of the other build, and this tree's program.
 func newOlderFleet(t *testing.T, groups int) (f *rig.Fleet, ours string) {
 	t.Parallel()
-	f = rigtest.New(t, rig.Options{Groups: groups, Unenrolled: true})
-	theirs, err := rig.BuildRelease(cmp.Or(*against, session.FloorRelease))
-	must(t, err)
-	ours, f.Binary = f.Binary, theirs
-	return f, ours
+	theirs := rigtest.Release(t, cmp.Or(*against, session.FloorRelease))
+	return rigtest.NewOf(t, theirs, rigtest.Dir(t), groups), rigtest.Binary(t)
 }
 
 // Two real builds share a group under load, and a drill's checker judges what the clients saw.
 func TestMixedBuildsServeUnderLoad(t *testing.T) {
 	f, ours := newOlderFleet(t, 1)
 	theirs := f.Binary
-	oldFolder := f.Copy(f.Config.Dir) // the last release cannot read one that has witnesses
 	g := bootGroup(t, f)
 	builds := [...]string{theirs, theirs, theirs, theirs, theirs}
 	start := func(slot int) {
@@ -49,6 +47,12 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 			builds[slot] = build
 			start(slot)
 			g.expectWhole()
+			for _, voters := range f.Witnesses {
+				voters[slot].Term()
+				f.Binary = build
+				voters[slot], f.Binary = f.Start(voters[slot].Place), ours
+				f.AwaitReady(voters...)
+			}
 		}
 	}
 	crash := func(slots ...int) {
@@ -57,10 +61,6 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 		}
 		for _, slot := range slots {
 			start(slot)
-		}
-		if len(slots) == len(builds) {
-			f.AwaitStarted()
-			f.Migrate()
 		}
 		g.expectWhole()
 	}
@@ -81,47 +81,44 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 		rebuild(1)
 		f.MustFail("upgrade every voter first", "upgrade", "--finish", "--force")
 		change(ours, 1, 2)
-		f.AwaitStatus("rollback open to builds of feature level 4")
+		f.AwaitStatus("rollback open to builds of feature level " + strconv.Itoa(session.FloorLevel))
 		// Back again, on the disks that this tree has written, and then forward for good.
 		change(theirs, 0, 1, 2, 3, 4)
 		change(ours, 4, 3, 2, 1, 0)
-		f.GiveWitnesses("upgrade")
-		finishUpgrade(f)
+		finishUpgrade(t, f)
 
 		g.voters[4].Term()
 		builds[4] = theirs
-		f.Config.Dir, oldFolder = oldFolder, f.Config.Dir
 		start(4)
-		f.Config.Dir = oldFolder
 		g.Await("it is too late to go back", func() error { return rig.Says(g.status(g.voters[4]).Reason, "newer") })
 		change(ours, 4)
 	})
+	must(t, f.Crashes())
 }
 
-func finishUpgrade(f *rig.Fleet) {
+func finishUpgrade(t *testing.T, f *rig.Fleet) {
 	f.Await("the upgrade is finished", func() error {
-		_, err := f.Run("upgrade", "--finish", "--force")
-		return err
+		out, err := f.Run("upgrade", "--finish", "--force")
+		return cmp.Or(err, rig.Says(out, "nothing to finish"))
 	})
-	f.AwaitStatus("rollback closed to builds below feature level " + strconv.Itoa(session.NewestLevel))
+	if out := f.MustRun("status", "--wait", f.Patience.String()); strings.Contains(out, "rollback open") || strings.Contains(out, "not finished") {
+		t.Errorf("the status says:\n%s", out)
+	}
 }
 
 // The builds must also mix across groups. A fleet may
 // be upgraded, and rolled back, either one slot of every group at a time or one group at a time.
 func TestMixedBuildsSurviveAPowerCutAtEveryStep(t *testing.T) {
 	t.Parallel()
-	for name, stepOf := range map[string]func(rig.Place) int{
-		"slot by slot":   func(p rig.Place) int { return p.Slot },
-		"group by group": func(p rig.Place) int { return p.Group },
+	for name, stepOf := range map[string]func(i int) int{
+		"slot by slot":   func(i int) int { return i % fleet.Slots },
+		"group by group": func(i int) int { return i / fleet.Slots },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, ours := newOlderFleet(t, 3)
 			theirs := f.Binary
-			f.Binary, f.Env = ours, []string{"MUSTER_FEATURE_LEVEL=4"} // which keeps the way back open
-			f.MustRun("upgrade", "--files-only", "hold")
-			f.MustRun("upgrade", "--files-only", "waive")
-			f.Binary = theirs
 			all := slices.Concat(f.Boot()...)
+			all = append(all, slices.Concat(f.Witnesses...)...)
 			builds := slices.Repeat([]string{theirs}, len(all))
 			start := func(i int) {
 				f.Binary = builds[i]
@@ -129,9 +126,9 @@ func TestMixedBuildsSurviveAPowerCutAtEveryStep(t *testing.T) {
 				f.Binary = ours
 			}
 			roll := func(build string) {
-				for step := range stepOf(all[len(all)-1].Place) + 1 {
+				for step := range stepOf(len(all)-1) + 1 {
 					for i := range all {
-						if stepOf(all[i].Place) == step {
+						if stepOf(i) == step {
 							all[i].Term()
 							builds[i] = build
 							start(i)
@@ -143,8 +140,6 @@ func TestMixedBuildsSurviveAPowerCutAtEveryStep(t *testing.T) {
 					for i := range all {
 						start(i)
 					}
-					f.AwaitStarted()
-					f.Migrate("--unchecked=" + strconv.FormatBool(name == "group by group"))
 					f.AwaitReady(all...)
 				}
 			}
@@ -152,40 +147,43 @@ func TestMixedBuildsSurviveAPowerCutAtEveryStep(t *testing.T) {
 				roll(ours)
 				roll(theirs)
 			})
+			must(t, f.Crashes())
 		})
 	}
 }
 
 func TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Unenrolled: true})
-	update := rigtest.Outdate(t, f)
-	g := bootGroup(t, f)
-	backup, settings := filepath.Join(f.Root, "backup"), filepath.Join(f.Config.Dir, "fleet.toml")
-	f.MustRun("backup", "--to", backup)
-	before := require.File(t, settings)
+	for _, release := range []string{rigtest.MarkedRelease, "85a9e87a"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			f := rigtest.NewOf(t, rigtest.Release(t, release), rigtest.Dir(t), 1)
+			g, theirs := bootGroup(t, f), f.Binary
+			backup, settings := filepath.Join(f.Root, "backup"), filepath.Join(f.Config.Dir, "fleet.toml")
+			f.MustRun("backup", "--to", backup)
+			before := require.File(t, settings)
 
-	update()
-	f.MustFail(session.FloorRelease+" or later", "upgrade")
-	f.MustFail(session.FloorRelease+" or later", "migrate")
-	for _, command := range [][]string{
-		{"restore", "--from", backup}, {"recover", "--all", "--aliases"},
-		{"resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding"},
-	} {
-		f.MustFail("first run `muster upgrade", command[0], command[1:]...)
-	}
-	if after := require.File(t, settings); !bytes.Equal(before, after) {
-		t.Errorf("fleet.toml became:\n%s", after)
-	}
-	g.voters[4].Term()
-	first := g.start(g.voters[4].Place)
-	g.Await("it says why it waits", func() error {
-		return rig.Says(g.status(first).Reason, "upgrade every voter to release "+session.FloorRelease)
-	})
-	g.Throughout(time.Second, "it is not ready", rig.NoneReady(first))
+			f.Binary = rigtest.Binary(t)
+			for _, command := range [][]string{
+				{"upgrade"}, {"migrate"}, {"restore", "--from", backup}, {"recover", "--all"}, {"recover", "--all", "--aliases"},
+				{"resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding"},
+			} {
+				f.MustFail(session.FloorRelease+" or later", command[0], command[1:]...)
+			}
+			if after := require.File(t, settings); !bytes.Equal(before, after) {
+				t.Errorf("fleet.toml became:\n%s", after)
+			}
+			g.voters[4].Term()
+			first := g.start(g.voters[4].Place)
+			g.Await("it says why it waits", func() error {
+				return rig.Says(g.status(first).Reason, "upgrade every voter to release "+session.FloorRelease)
+			})
+			g.Throughout(time.Second, "it is not ready", rig.NoneReady(first))
 
-	rigtest.Outdate(t, f)
-	first.Term()
-	g.start(first.Place)
-	g.expectWhole()
+			f.Binary = theirs
+			first.Term()
+			g.start(first.Place)
+			g.expectWhole()
+		})
+	}
 }

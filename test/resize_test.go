@@ -110,7 +110,6 @@ func TestPodsFollowAResizeFromTheManifests(t *testing.T) {
 func TestPodsRestartWhileAGrowHasYetToFormItsWitness(t *testing.T) {
 	onNetwork(t, rig.Options{Pods: true}, func(g *group) {
 		g.save(20)
-		g.MustFail("adds a witness", "resize", "--groups", "2", "--files-only")
 		g.WriteFilesToGrow(2)
 		g.MustFail("must serve", "resize", "--groups", "2", "--files-only", "--confirm", "guessed")
 		g.Reload()

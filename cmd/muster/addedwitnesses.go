@@ -2,12 +2,10 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/upkeep"
 )
 
@@ -15,25 +13,6 @@ import (
 
 // takeBackPatience is how long a resize waits for added witnesses that it does not need. Their hosts may never start.
 const takeBackPatience = 15 * time.Second
-
-// checkWitnessesCanBeAdded returns an error if a grow adds witnesses, and some voter could not read its fleet.toml.
-func checkWitnessesCanBeAdded(ctx context.Context, f, next *fleet.Config) error {
-	if !addsWitnesses(f, next) {
-		return nil
-	}
-	client := admin.NewClient(f)
-	groups := append(client.LookTwice(ctx), client.Look(ctx, f.WitnessGroups()...)...)
-	switch {
-	case admin.HighestLevel(groups) == 0:
-		return errors.New("this grow adds a witness, so it must first hear the voters, and none answers. On Kubernetes, run it in the operator's pod")
-	case admin.LowestLevel(groups) < fleet.FormedWitnessesLevel:
-		return fmt.Errorf("a grow that adds a witness needs feature level %d: use the muster that the voters run, or %w",
-			fleet.FormedWitnessesLevel, admin.ErrNotUpgraded)
-	}
-	return nil
-}
-
-func addsWitnesses(f, next *fleet.Config) bool { return len(next.WitnessVoters) > len(f.WitnessVoters) }
 
 // useAddedWitnesses forms the witnesses that a grow has added, and gives them groups. A resize that takes that grow back can do without.
 func (c *resizeCmd) useAddedWitnesses(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {

@@ -138,7 +138,7 @@ func (f *movingFleet) upgradeAll(update func()) {
 		groups = append(groups, group)
 	}
 	f.restart(func(*rig.Process) {}, groups...)
-	f.GiveWitnesses("migrate")
+	f.GiveWitnesses()
 	f.awaitAll()
 }
 

@@ -42,8 +42,8 @@ type commands struct {
 	Move      moveCmd      `cmd:"" help:"Move chosen hash slots to another group."`
 	Rebalance rebalanceCmd `cmd:"" help:"Even out the voters over the hosts, while the fleet serves."`
 	Restart   restartCmd   `cmd:"" help:"Restart the hosts, one at a time, while the fleet serves."`
-	Upgrade   upgradeCmd   `cmd:"" help:"Restart the hosts on which a new binary is installed, one at a time. An older fleet also gets its witnesses."`
-	Migrate   migrateCmd   `cmd:"" help:"Open a stopped fleet of an earlier release, or a group that has stopped in mid-upgrade."`
+	Upgrade   upgradeCmd   `cmd:"" help:"Restart the hosts on which a new binary is installed, one at a time."`
+	Migrate   migrateCmd   `cmd:"" help:"Open a stopped fleet of a release that had no witnesses, and give it those."`
 	Backup    backupCmd    `cmd:"" help:"Write every session of a serving fleet to a folder."`
 	Verify    verifyCmd    `cmd:"" help:"Check a backup. It needs no fleet."`
 	Restore   restoreCmd   `cmd:"" help:"Plan, and then confirm, replacing every session with those of a backup."`

@@ -18,10 +18,13 @@ import (
 type migrateCmd struct {
 	fleetFlag
 	placementFlags
-	Without []int `placeholder:"G" help:"Leave out these groups, which \"muster recover\" can then restart with a loss."`
-	// Unchecked restarts a group whose neighbours are down, or run the last release. It is off because their marks could show
+	// FilesOnly serves a fleet whose files reach its voters in some other way. It is off because it leaves that
+	// to the operator. Choose it on Kubernetes, and without a bundle. See journal/enrolment.md.
+	FilesOnly bool  `help:"Only add the witnesses to fleet.toml. Give the voters that file, and then run this again without the flag."`
+	Without   []int `placeholder:"G" help:"Leave out these groups, which \"muster recover\" can then restart with a loss."`
+	// Unchecked restarts a group whose neighbours are down. It is off because their marks could show
 	// a rollback. Turn it on if you know that no disk has been restored. See journal/enrolment.md.
-	Unchecked bool          `help:"Do without the marks of voters that are down, or still run the last release."`
+	Unchecked bool          `help:"Do without the marks of voters that are down."`
 	Confirm   string        `placeholder:"PLAN" help:"Carry out the plan with this name, which it shows if no mark vouches for some group's disks."`
 	Timeout   time.Duration `default:"5m" help:"How long to wait for each step (default: ${default})."`
 }
@@ -41,6 +44,9 @@ func (c *migrateCmd) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if c.FilesOnly {
+		return u.AddWitnesses(ctx)
 	}
 	u.Without = c.Without
 	if f.Local() && !slices.ContainsFunc(u.LookAtAll(ctx), (*admin.Group).Answers) {

@@ -65,8 +65,11 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	f = catchUpIfPossible(ctx, f)
-	if !f.HasWitnesses() {
-		return upgrade.ErrUnfinished(admin.NewClient(f))
+	client := admin.NewClient(f)
+	if err := admin.CheckNotOutdated(client.LookAtAll(ctx)); err != nil {
+		return err
+	} else if !f.HasWitnesses() {
+		return upgrade.ErrUnfinished(client)
 	}
 	if err := c.checkFlags(f); err != nil {
 		return err
@@ -78,7 +81,6 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	}
 	bounded, cancel := c.bound(ctx)
 	defer cancel()
-	client := admin.NewClient(f)
 	plan, err := c.plan(bounded, client, files)
 	if err != nil {
 		return err

@@ -77,7 +77,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if next.Groups > f.Groups {
-		if err := cmp.Or(upkeep.CheckHostsAnswer(ctx, client, next), checkWitnessesCanBeAdded(ctx, f, next)); err != nil {
+		if err := upkeep.CheckHostsAnswer(ctx, client, next); err != nil {
 			return err
 		}
 	}
@@ -143,7 +143,7 @@ func (c *resizeCmd) configuration(ctx context.Context, f *fleet.Config) (*fleet.
 	case c.Groups <= f.Groups:
 		return f.Resized(f.Voters[:c.Groups], nil)
 	case onKubernetes:
-		return c.grownOnKubernetes(ctx, f, namespace)
+		return c.grownOnKubernetes(f, namespace)
 	case len(hosts) == 0:
 		hosts = f.Hosts()
 	case !c.AllowCrowding:

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,7 +12,7 @@ import (
 )
 
 // grownOnKubernetes is [resizeCmd.configuration] for a grow there. In the operator's pod it returns an error with the next step.
-func (c *resizeCmd) grownOnKubernetes(ctx context.Context, f *fleet.Config, namespace string) (*fleet.Config, error) {
+func (c *resizeCmd) grownOnKubernetes(f *fleet.Config, namespace string) (*fleet.Config, error) {
 	next, err := f.Resized(slices.Concat(f.Voters[:f.Groups], kube.Addresses(c.Groups, namespace, f.BasePort())[f.Groups:]), nil)
 	if err == nil {
 		next, err = next.WithWitnessesAt(kube.WitnessAddresses(f.WitnessesFor(c.Groups), namespace, f.BasePort()))
@@ -22,14 +21,8 @@ func (c *resizeCmd) grownOnKubernetes(ctx context.Context, f *fleet.Config, name
 		return nil, err
 	} else if c.FilesOnly {
 		return next.UsingWitnesses(f.WitnessesInUse()), nil
-	} else if err := checkWitnessesCanBeAdded(ctx, f, next); err != nil {
-		return nil, err
 	}
-	outside := fmt.Sprintf("muster resize --groups %d --files-only", c.Groups)
-	if addsWitnesses(f, next) {
-		outside += " --confirm " + resizeCode(f, next)
-	}
-	return nil, fmt.Errorf("the new groups need pods first. In the folder outside the cluster, run `%s`", outside)
+	return nil, fmt.Errorf("the new groups need pods first. In the folder outside the cluster, run `muster resize --groups %d --files-only`", c.Groups)
 }
 
 // writeFiles is the part of a resize that is done outside a Kubernetes cluster.
@@ -42,9 +35,6 @@ func (c *resizeCmd) writeFiles(f, next *fleet.Config) error {
 		return errors.New("--files-only is for a fleet on Kubernetes: leave it out")
 	case next.Groups < f.Groups && c.Confirm != resizeCode(f, next):
 		return fmt.Errorf("groups must be empty before they are retired. Run this first, and then the command that it prints:\n  %s", inPod)
-	case addsWitnesses(f, next) && c.Confirm != resizeCode(f, next):
-		return fmt.Errorf("this grow adds a witness, so the voters must be checked. Run this first, and then the command that it prints. "+
-			"If that has no code, use the muster that the pods run:\n  %s", inPod)
 	case givesGroups && c.Confirm != formedCode(f):
 		return fmt.Errorf("the new witnesses must serve before they get groups. Run this first, and then the command that it prints:\n  %s", inPod)
 	case c.DryRun:
@@ -66,7 +56,7 @@ func (c *resizeCmd) writeFiles(f, next *fleet.Config) error {
 	return nil
 }
 
-// resizeCode shows that the groups to retire are empty, or that the voters are ready for more witnesses.
+// resizeCode shows that the groups to retire are empty.
 func resizeCode(f, next *fleet.Config) string { return stepCode(f.Name, f.Groups, next.Groups) }
 
 // formedCode shows that all the witnesses serve.

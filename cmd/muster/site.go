@@ -81,7 +81,7 @@ func (c *siteFlags) run(
 	if err != nil {
 		return err
 	} else if !f.HasWitnesses() {
-		return errors.New("this fleet has no witnesses yet: run `muster upgrade` first")
+		return errors.New("this fleet has no witnesses yet: run `muster migrate` first")
 	}
 	began := time.Now()
 	report := func(format string, args ...any) {

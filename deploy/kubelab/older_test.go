@@ -4,43 +4,55 @@ package kubelab
 
 import (
 	"os/exec"
-	"strings"
+	"path/filepath"
 	"testing"
 
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/session"
 )
 
-func TestAFleetOfTheLastReleaseGetsItsWitnesses(t *testing.T) {
-	if !inside {
-		buildLastRelease(t)
+// onClusterWith is onCluster for a test that also needs an earlier release. It gives body that one's folder. Its image is muster:old.
+func onClusterWith(t *testing.T, release string, body func(s *site, old string)) {
+	old := filepath.Join(builds, release)
+	if !inside { // linked statically, since the image has nothing else
+		const script = `mkdir -p "$0/source" && git -C ../.. archive "$1" | tar -xC "$0/source" && cd "$0/source" && CGO_ENABLED=0 go build -o "$0/" ./cmd/muster`
+		rigtest.Output(t, exec.Command("sh", "-ec", script, old, release))
 	}
 	onCluster(t, func(s *site) {
 		s.Cleanup(s.explainFailure)
-		s.run(`lab image muster:old %[1]s/old/muster
-			lab image muster:v1 %[1]s/v1/muster
-			%[1]s/old/muster init --dir fleet --groups 2 --kubernetes core --max-store-mib 128
-			kubectl create namespace core
-			kubectl label namespace core pod-security.kubernetes.io/enforce=privileged
-			%[1]s/old/muster manifests --dir fleet --image localhost/muster:old | kubectl apply -f -
-			kubectl -n core rollout status statefulset/operator --timeout 5m
-			kubectl -n core exec operator-0 -- muster form --timeout 5m`, builds)
+		s.run("lab image muster:old %s/muster\nlab image muster:v1 %s/v1/muster", old, builds)
+		body(s, old)
+	})
+}
+
+func TestAFleetOfTheLastReleaseIsUpgradedAndRolledBack(t *testing.T) {
+	onClusterWith(t, session.FloorRelease, func(s *site, old string) {
+		s.run("PATH=%s:$PATH\n%s", old, s.steps(onTheHostsNetwork, "IMAGE", "localhost/muster:old", "--groups 3", "--groups 2"))
 		s.awaitWhole()
 		s.play("upgrade", func(s *stage) {
-			steps := s.stepsOf("upgrade.md", "On Kubernetes", "OLD", "localhost/muster:old", "IMAGE", "localhost/muster:v1", "--manifests -", "--manifests - --watch 1s")
-			for step := range strings.Lines(steps) {
-				s.run("%s", step)
-				if strings.Contains(step, "--files-only hold") {
-					s.run(`{ muster upgrade --dir fleet --files-only waive 2>&1 || true; } | grep 'must first restart'`)
-				}
-			}
-			s.await(`muster status --dir fleet --json | jq -e '.unenrolled == null and (.witnesses | length) == 2'`)
+			upgrade := s.steps("Upgrading", "IMAGE", "localhost/muster:v1") + " --watch 1s"
+			s.run("%s", upgrade)
+			s.await("muster status --dir fleet | grep 'rollback open'")
+			s.run("PATH=%s:$PATH\n%s --watch 1s", old, s.steps("Upgrading", "IMAGE", "localhost/muster:old"))
+			s.await(`muster status --dir fleet --json | jq -e 'all((.groups + .witnesses)[].slots[]; .build | test("v1") | not)'`)
+			s.run("%s", upgrade)
+			s.await("kubectl -n core exec operator-0 -- muster upgrade --finish | grep 'nothing to finish'")
 		})
 	})
 }
 
-// buildLastRelease links it statically, since the image has nothing else.
-func buildLastRelease(t *testing.T) {
-	const script = `mkdir "$0/source" && git -C ../.. archive "$1" | tar -xC "$0/source" && cd "$0/source" && CGO_ENABLED=0 go build -o "$0/old/" ./cmd/muster`
-	rigtest.Output(t, exec.Command("sh", "-ec", script, builds, session.FloorRelease))
+func TestAFleetWithoutWitnessesIsMigrated(t *testing.T) {
+	onClusterWith(t, rigtest.MarkedRelease, func(s *site, old string) {
+		s.run(`%[1]s/muster init --dir fleet --groups 2 --kubernetes core --max-store-mib 128
+			kubectl create namespace core
+			kubectl label namespace core pod-security.kubernetes.io/enforce=privileged
+			%[1]s/muster manifests --dir fleet --image localhost/muster:old | kubectl apply -f -
+			kubectl -n core rollout status statefulset/operator --timeout 5m
+			kubectl -n core exec operator-0 -- muster form --timeout 5m`, old)
+		s.awaitWhole()
+		s.play("migrate", func(s *stage) {
+			s.run("%s", s.stepsOf("upgrade.md", "On Kubernetes", "IMAGE", "localhost/muster:v1"))
+			s.await(`muster status --dir fleet --json | jq -e '.unenrolled == null and (.witnesses | length) == 2'`)
+		})
+	})
 }

@@ -67,7 +67,7 @@ var codeBlock = regexp.MustCompile(`(?m)(^    .*\n)+`)
 // onSharedNodes changes the manual's commands for a cluster that has too few nodes to keep five for the witnesses.
 var onSharedNodes = strings.NewReplacer(
 	"muster init", "muster init --witnesses-share-hosts",
-	"--files-only witnesses", "--files-only witnesses --witnesses-share-hosts",
+	"muster migrate --dir", "muster migrate --witnesses-share-hosts --dir",
 	" --witness-nodes muster=witness --witness-storage-class CLASS", "")
 
 // steps returns the first commands under a heading of the manual, with some words replaced.

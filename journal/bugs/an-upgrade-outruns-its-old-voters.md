@@ -11,3 +11,5 @@
 **Also,** if a grow by the last release had been killed before it formed its groups, `upgrade` named `status`, that named `form`, and the old voters called its order unsigned. `upgrade` now says to finish with the old `muster`.
 
 **Test.** `TestThreeUpgradedHostsThatAreRestoredWholeDoNotRestartTheirGroups`, `TestAnUpgradeSaysHowToFinishAGrowOfTheLastRelease`.
+
+**Obsolete.** No voter [runs beside one of that release](../one-release-back.md) any more.

@@ -30,3 +30,5 @@ The wait for the old voters' logs, and the rule for a late `"allow"`, are delete
 A voter that is held at level 4 looks old in the roster. Five of those would have waited for each other, so each tells the others what it is.
 
 **Test.** `TestAnUpgradedLeaderSavesNothingThatFourRestoredHostsCouldLose`, `TestAnUpgradedLeaderSavesNothingThatThreeCouldLoseIfSupersededStorageIsRebuilt`, two mutants, and on the real old binary `TestNoWriteIsSavedWithoutAMarkBesideOldVotersThatMayCallTheRoll`.
+
+**Obsolete.** No voter [runs beside one of that release](../one-release-back.md) any more.

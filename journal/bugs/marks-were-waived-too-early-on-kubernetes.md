@@ -16,3 +16,5 @@ A voter's time of start would not do, since it may have restarted on the old fil
 **Cost.** That step now needs `kubectl`, as those before and after it do.
 
 **Test.** `TestRollCallsAreHeldOnlyOnceEveryPodHasBeenReplaced`. On a real cluster, `TestAFleetOfTheLastReleaseGetsItsWitnesses` now tries the step too early.
+
+**Obsolete.** No voter [runs beside one of that release](../one-release-back.md) any more.

@@ -13,3 +13,5 @@
 **What remains.** A migration still waits out the first roll call. Voters that are held at feature level 4 put off nobody.
 
 **Test.** `TestOldVotersSurveysArePutOffAfterOneVainRollCall` catches three mutants. The simulator cannot run the last release, so voters of its level stand in, and the script sends their `Prepare`. No scenario checks that a leader ends the putting off.
+
+**Obsolete.** No voter [runs beside one of that release](../one-release-back.md) any more.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestNoRollbackIsOfferedToABuildThatCannotReadTheFleetsFiles`.
+
+The oldest build [that is now offered](../one-release-back.md) reads every such file: `TestNoRollbackIsOfferedToABuildBelowTheFloor`.

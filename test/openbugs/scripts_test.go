@@ -19,7 +19,7 @@ func TestOpenBugOfEachScript(t *testing.T) {
 	programs := t.TempDir()
 	muster := filepath.Join(programs, "muster")
 	require.NoError(t, rig.Build(muster))
-	for _, release := range []string{session.FloorRelease, "85a9e87a"} {
+	for _, release := range []string{"85a9e87a", session.FloorRelease} {
 		older, err := rig.BuildRelease(release)
 		require.NoError(t, err)
 		require.NoError(t, os.Symlink(older, muster+"-"+release))

@@ -18,15 +18,17 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
-// The archives are needed again for a new release, and when their authorities expire, after ten years:
+// A new release needs an archive, and so does one whose authority expires, after ten years. Delete its archive, and run:
 //
 //	go test -tags full ./test/stored -run TestAReleaseWritesItsArchive -update
-var update = flag.Bool("update", false, "have every release write its archive in testdata again")
+var update = flag.Bool("update", false, "have each release that has no archive in testdata write one")
 
 // Without -update only the last release runs, and its archive is thrown away.
 func TestAReleaseWritesItsArchive(t *testing.T) {
 	for i, release := range releases {
-		if !*update && i < len(releases)-1 {
+		_, err := os.Stat(archiveOf(release))
+		keep := *update && err != nil
+		if !keep && i < len(releases)-1 {
 			continue
 		}
 		root := rigtest.Dir(t)
@@ -34,7 +36,7 @@ func TestAReleaseWritesItsArchive(t *testing.T) {
 		text, err := json.Marshal(answers)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(root, answersFile), text, 0o644))
-		if *update {
+		if keep {
 			rigtest.Output(t, exec.Command("tar", "-czf", archiveOf(release), "-C", root, "--exclude", "logs", "."))
 		}
 		expectServed(t, root, answers)
@@ -43,13 +45,7 @@ func TestAReleaseWritesItsArchive(t *testing.T) {
 
 // writeFleet leaves some data in snapshots and some only in logs.
 func writeFleet(t *testing.T, root, release string, level int) (answers []answer) {
-	binary, err := rig.BuildRelease(release)
-	require.NoError(t, err)
-	const groups, portsPerGroup = 3, 15
-	const witnessPorts = 2 * portsPerGroup // just below the base port
-	rigtest.Output(t, exec.Command(binary, "init", "--dir", filepath.Join(root, "fleet"),
-		"--groups", fmt.Sprint(groups), "--base-port", fmt.Sprint(witnessPorts+rigtest.Ports(t, witnessPorts+groups*portsPerGroup))))
-	f := open(t, root, binary)
+	f := rigtest.NewOf(t, rigtest.Release(t, release), root, 3)
 	defer f.Close()
 	voters := slices.Concat(f.Boot()...)
 	c := newCaller(t, f, voters[0])

@@ -25,7 +25,7 @@ import (
 
 var must = require.NoError
 
-// An older fleet has a folder that the last release wrote. Its commands and voters are of that release, until Binary is set to ours.
+// An older fleet has a folder that an earlier release wrote. Its commands and voters are of that release, until Binary is set to ours.
 type older struct {
 	*rig.Fleet
 	t            *testing.T
@@ -36,7 +36,7 @@ type older struct {
 
 // withOlderFleet gives a test a network of its own, since these fleets choose their ports.
 func withOlderFleet(t *testing.T, initFlags string, body func(*older)) {
-	withFleetOf(t, rigtest.LastRelease(t), initFlags, body)
+	withFleetOf(t, rigtest.Release(t, rigtest.MarkedRelease), initFlags, body)
 }
 
 func withFleetOf(t *testing.T, theirs, initFlags string, body func(*older)) {
@@ -75,6 +75,17 @@ func (f *older) swapAll(program string) {
 		f.swap(slot)
 		f.AwaitReady(f.voters...)
 	}
+}
+
+// halfUpgrade has the last release bring a fleet without witnesses as far as it could go without them.
+func (f *older) halfUpgrade() {
+	last := rigtest.LastRelease(f.t)
+	f.Binary = last
+	f.MustRun("upgrade", "--files-only", "hold")
+	f.swapAll(f.theirs)
+	f.MustRun("upgrade", "--files-only", "waive")
+	f.swapAll(last)
+	f.Binary = f.ours
 }
 
 // cutPower restarts every voter, with the present Binary.

@@ -15,34 +15,31 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-func TestAFleetWithWitnessesIsUpgradedUnderLoadToTheNewestLevel(t *testing.T) {
-	theirs, err := rig.BuildRelease("85a9e87a")
-	must(t, err)
-	withFleetOf(t, theirs, "--groups 2", func(f *older) {
-		f.boot()
-		f.save("old")
-		drilltest.UnderLoad(t, f.Fleet, func() {
-			f.Binary = f.ours
-			f.voters = slices.Concat(f.voters, slices.Concat(f.Witnesses...))
-			f.swapAll(f.ours)
-			f.AwaitStatus("rollback open to builds of feature level 5", "The upgrade is not finished")
-			f.Await("the upgrade is finished", func() error {
-				out, err := f.Run("upgrade", "--finish")
-				return cmp.Or(err, rig.Says(out, "nothing to finish"))
-			})
-		})
-		f.cutPower()
-		f.expectUpgraded()
+func (f *older) finish() {
+	f.Await("the upgrade is finished", func() error {
+		out, err := f.Run("upgrade", "--finish")
+		return cmp.Or(err, rig.Says(out, "nothing to finish"))
 	})
 }
 
-func TestNoGrowWritesAFileThatTheVotersCannotRead(t *testing.T) {
-	theirs, err := rig.BuildRelease("85a9e87a")
-	must(t, err)
-	withFleetOf(t, theirs, "--groups 1", func(f *older) {
+// Its voters run the last release, but its logs are still at level 5.
+func TestAFleetWhoseLastUpgradeWasNeverFinishedIsUpgradedUnderLoad(t *testing.T) {
+	withFleetOf(t, rigtest.Release(t, "85a9e87a"), "--groups 2", func(f *older) {
 		f.boot()
+		f.save("old")
+		f.voters = slices.Concat(f.voters, slices.Concat(f.Witnesses...))
+		last := rigtest.LastRelease(t)
+		f.swapAll(last)
 		f.Binary = f.ours
-		f.MustFail("needs feature level 6", "resize", "--groups", "2", "--dry-run")
+		drilltest.UnderLoad(t, f.Fleet, func() {
+			f.swapAll(f.ours)
+			f.AwaitStatus("rollback open to builds of feature level 6", "The upgrade is not finished")
+			f.swapAll(last)
+			f.swapAll(f.ours)
+			f.finish()
+		})
+		f.cutPower()
+		f.expectUpgraded()
 	})
 }
 
@@ -58,21 +55,16 @@ func (f *older) awaitWitnessesAt(level int) {
 }
 
 func TestAnUpgradeIsFinishedOnlyWithItsWitnesses(t *testing.T) {
-	theirs, err := rig.BuildRelease("85a9e87a")
-	must(t, err)
-	withFleetOf(t, theirs, "--groups 1", func(f *older) {
+	withFleetOf(t, rigtest.LastRelease(t), "--groups 1", func(f *older) {
 		f.boot()
 		f.Binary = f.ours
 		f.swapAll(f.ours)
 		f.MustFail("witness 0", "upgrade", "--finish")
 		f.voters = slices.Concat(f.Witnesses...)
 		f.swapAll(f.ours)
-		f.awaitWitnessesAt(session.WitnessLevel)
+		f.awaitWitnessesAt(session.FloorLevel)
 		f.AwaitStatus("The upgrade is not finished", "of the witnesses")
-		f.Await("the upgrade is finished", func() error {
-			_, err := f.Run("upgrade", "--finish")
-			return err
-		})
+		f.finish()
 		f.awaitWitnessesAt(session.NewestLevel)
 	})
 }

@@ -3,19 +3,16 @@
 package upgrades
 
 import (
-	"fmt"
-	"path/filepath"
-	"syscall"
+	"errors"
+	"regexp"
+	"strings"
 	"testing"
 
-	"github.com/redis/go-redis/v9"
-
-	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/drill/drilltest"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/admin"
 )
 
-// In these tests disks go back in time while an upgrade is half done.
+// In these tests the last release has left a fleet in mid-upgrade, without witnesses.
 
 func TestARecoverTakesNoHashSlotsFromAGroupThatServesWithoutRecords(t *testing.T) {
 	withOlderFleet(t, "--groups 2", func(f *older) {
@@ -23,9 +20,9 @@ func TestARecoverTakesNoHashSlotsFromAGroupThatServesWithoutRecords(t *testing.T
 		rollBack := f.snapshot(0)
 		f.MustRun("move", "--hash-slots", "0-8191", "--to", "1")
 		f.save("moved")
-		f.Binary = f.ours
+		f.halfUpgrade()
 		f.swapAll(f.ours)
-		f.MustRun("upgrade", "--files-only", "witnesses")
+		f.MustRun("migrate", "--files-only")
 		f.beginCommand("up", "--witnesses-only")
 		f.MustRun("form")
 		rollBack()
@@ -43,88 +40,82 @@ func TestARecoverTakesNoHashSlotsFromAGroupThatServesWithoutRecords(t *testing.T
 	})
 }
 
-// The other two hosts have yet to restart, so all five voters then run the last release, with automatic roll calls.
-func TestThreeUpgradedHostsThatAreRestoredWholeDoNotRestartTheirGroups(t *testing.T) {
-	withOlderFleet(t, "--groups 2 "+onHosts, func(f *older) {
-		kill(f.bootHosts())
-		snapshots := map[string]string{}
-		for _, host := range dataHosts {
-			snapshots[host] = f.Copy(filepath.Join(f.Root, host))
-		}
-		ups := f.startHosts(dataHosts...)
-		f.MustRun("status", "--wait", f.Patience.String())
-		f.Binary = f.ours
-		f.install(f.ours, dataHosts[:3]...)
-		f.MustRun("upgrade", "--files-only", "hold")
-		for i, host := range dataHosts[:3] {
-			ups[i].stop(syscall.SIGTERM)
-			ups[i] = f.startHosts(host)[0]
-			f.MustRun("status", "--wait", f.Patience.String(), "--only", "voters")
-		}
-		f.MustFail("must first restart", "upgrade", "--files-only", "waive")
-		f.save("under old leaders")
-
-		kill(ups[:3])
-		f.install(f.theirs, dataHosts...)
-		for _, host := range dataHosts[:3] {
-			f.Restore(filepath.Join(f.Root, host), snapshots[host])
-		}
-		f.startHosts(dataHosts[:3]...)
-		c := admin.NewClient(f.Config)
-		defer c.Close()
-		f.Await("every voter latches", func() error {
-			for _, g := range c.LookAtAll(t.Context()) {
-				for _, p := range g.Slots {
-					if err := rig.Says(p.Reason, "superseded"); err != nil && fleet.HostOf(p.Addr) >= dataHosts[3] {
-						return err
-					}
-				}
+func TestAFleetThatServesWithoutWitnessesLosesNothingAndIsToldWhatToRun(t *testing.T) {
+	withOlderFleet(t, "--groups 2", func(f *older) {
+		f.boot()
+		f.save("old")
+		f.MustRun("backup", "--to", f.Root+"/backup")
+		f.halfUpgrade()
+		drilltest.UnderLoad(t, f.Fleet, func() {
+			f.swapAll(f.ours)
+			f.save("new")
+			f.AwaitStatus("have no witnesses", "muster migrate")
+			for _, command := range []string{"upgrade", "move --hash-slots 0 --to 1", "resize --groups 1", "rotate routes", "restore --from " + f.Root + "/backup"} {
+				words := strings.Fields(command)
+				f.MustFail("first run `muster migrate", words[0], words[1:]...)
 			}
-			return nil
+			f.cutPower()
+			f.expectLatched(f.voters, "muster migrate")
+			f.MustFail("muster migrate", "recover", "--group", "0")
+			f.GiveWitnesses()
 		})
-		f.MustFail("superseded", "migrate", "--unchecked")
+		f.expectUpgraded()
 	})
 }
 
-// set sends one write for group 0 of two to a voter.
-func (f *older) set(p *rig.Process) error {
-	c := redis.NewClient(&redis.Options{Addr: p.Addr(), MaxRetries: -1, ReadTimeout: f.Patience})
-	defer c.Close()
-	return c.Set(f.t.Context(), "{b}key", "value", 0).Err()
-}
-
-// An old voter that may call the roll would not notice the loss of such a write.
-func TestNoWriteIsSavedWithoutAMarkBesideOldVotersThatMayCallTheRoll(t *testing.T) {
+func TestARollbackInMidUpgradeIsNeverServed(t *testing.T) {
 	withOlderFleet(t, "--groups 2", func(f *older) {
 		f.boot()
-		f.Binary = f.ours
-		for slot := range 3 {
-			f.swap(slot)
-			f.AwaitReady(f.voters...)
-			f.save(fmt.Sprint("marked", slot, "-"))
-		}
-		upgraded, old, holders := f.group(0)[:3], f.group(0)[3:], f.group(1)[3:]
+		beforeTheMarks := f.snapshot(0)
+		f.save("marked")
+		f.halfUpgrade()
+		drilltest.UnderLoad(t, f.Fleet, func() {
+			f.swapAll(f.ours)
+			inTheWindow := f.snapshot(0)
+			f.save("unmarked")
+			rig.Kill(f.group(0)...)
+			latest := f.snapshot(0)
 
-		// An old leader holds a write for want of its mark, and is then succeeded by a new voter, which commits it.
-		f.Await("an old voter leads", func() error { return f.set(f.Leader(old...)) })
-		rig.Pause(holders...)
-		leader, held := f.Leader(old...), make(chan error, 1)
-		go func() { held <- f.set(leader) }()
-		f.MustFail("must first restart", "upgrade", "--files-only", "waive")
-		rig.Pause(old...)
-		f.Await("the new leader says why it refuses", func() error {
-			err := f.set(f.Leader(upgraded...))
-			if err == nil {
-				t.Fatal("[unmarked] the new leader has saved a write")
-			}
-			return rig.Says(err.Error(), "muster upgrade")
+			inTheWindow()
+			f.expectLatched(f.group(0), "muster migrate")
+			beforeTheMarks()
+			f.MustFail("group 0: it has been rolled back", "migrate")
+			latest()
+			f.GiveWitnesses()
+			f.save("enrolled")
+
+			rig.Kill(f.group(0)...)
+			latest = f.snapshot(0)
+			inTheWindow()
+			f.expectLatched(f.group(0), "the witnesses have recorded")
+			f.MustFail("the witnesses have recorded", "migrate")
+			latest()
 		})
-		rig.Resume(old...)
-		if <-held == nil {
-			t.Error("[unmarked] the old leader has taken its successor's word for a mark")
-		}
-		rig.Resume(holders...)
-		f.save("marked again")
-		f.expectSaved()
+		f.expectUpgraded()
+	})
+}
+
+func TestAFleetThatWasRecoveredPastAMoveIsUpgraded(t *testing.T) {
+	withOlderFleet(t, "--groups 3", func(f *older) {
+		f.boot()
+		rollBack := f.snapshot(1)
+		f.MustRun("move", "--hash-slots", "0-999", "--to", "1")
+		f.MustRun("move", "--hash-slots", "6000-6999", "--to", "2")
+		rollBack()
+		f.Await("the old release has recovered the group", func() error {
+			plan, _ := f.Run("recover", "--group", "1", "--dead", "g1")
+			args := regexp.MustCompile(`--group 1 .*--confirm .*`).FindString(plan)
+			if args == "" {
+				return errors.New(plan)
+			}
+			_, err := f.Run("recover", strings.Fields(args)...)
+			return err
+		})
+		f.save("old")
+		f.halfUpgrade()
+		f.swapAll(f.ours)
+		f.GiveWitnesses() // while it serves
+		f.MustRun("move", "--hash-slots", "0-6999", "--to", "0")
+		f.expectUpgraded()
 	})
 }

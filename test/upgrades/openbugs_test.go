@@ -4,16 +4,13 @@ package upgrades
 
 import (
 	"errors"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/openbug"
-	"example.com/muster/internal/operate/admin"
 )
 
 func TestOpenBugHostsThatAllGoBackToAReleaseWithoutWitnessesServeTheirOldData(t *testing.T) {
@@ -26,14 +23,7 @@ func TestOpenBugHostsThatAllGoBackToAReleaseWithoutWitnessesServeTheirOldData(t 
 		f.Binary = f.ours
 		f.install(f.ours, append(fiveHosts(10), witnessHosts...)...)
 		ups := f.startHosts(dataHosts...)
-		c := admin.NewClient(f.Config)
-		defer c.Close()
-		f.Await("every voter runs, or migrate would start its own", func() error {
-			if c.LookAtAll(t.Context())[0].CountSlots(admin.Process.Runs) < fleet.Slots {
-				return errors.New("some have yet to start")
-			}
-			return nil
-		})
+		f.awaitProcesses()
 		migration := f.beginCommand("migrate", "--witness-hosts", strings.Join(witnessHosts, ",")).await("--join")
 		f.startHosts(witnessHosts...)
 		<-migration.ended
@@ -59,20 +49,5 @@ func TestOpenBugHostsThatAllGoBackToAReleaseWithoutWitnessesServeTheirOldData(t 
 		})
 		openbug.Shows(t, lost > 0, "%d saved sessions are gone, and nothing has latched", lost)
 		f.AwaitStatus("have no witnesses")
-	})
-}
-
-func TestOpenBugMarksAreWaivedThoughHostsWithNoBundleNeverGotTheHold(t *testing.T) {
-	withOlderFleet(t, "--groups 1", func(f *older) {
-		must(t, os.Remove(filepath.Join(f.Config.Dir, "bundle")))
-		f.boot()
-		operator := f.Copy(f.Config.Dir)
-		step := func(name string) error {
-			out, err := exec.Command(f.ours, "upgrade", "--dir", operator, "--files-only", name).CombinedOutput()
-			t.Logf("%s", out)
-			return err
-		}
-		must(t, step("hold"))
-		openbug.Shows(t, step("waive") == nil, "marks are waived beside voters that would call the roll by themselves")
 	})
 }

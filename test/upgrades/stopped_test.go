@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
@@ -45,12 +46,13 @@ func TestUpOpensAFleetThatHasGrownAndShrunkAndWhosePortsAreHemmedIn(t *testing.T
 func TestUpLeavesAGroupThatHasServedWithoutMarksToAnOperator(t *testing.T) {
 	withOlderFleet(t, "--groups 1", func(f *older) {
 		f.boot()
-		f.Binary = f.ours
+		f.Binary = rigtest.LastRelease(t)
 		f.swap(0)
 		f.AwaitReady(f.voters...)
 		f.save("unmarked")
 		rig.Kill(f.voters...)
-		up := f.beginCommand("up").await("muster migrate", "has served on this release")
+		f.Binary = f.ours
+		up := f.beginCommand("up").await("muster migrate", "has served on a release without marks")
 		f.MustFail("Group 0 could lose any write after entry", "migrate")
 		f.MustFail("Nothing has been changed", "migrate", "--confirm", "another")
 		f.Migrate()
@@ -63,11 +65,12 @@ func TestMigrateAsksAboutDisksFromBeforeMarksWereWaived(t *testing.T) {
 	withOlderFleet(t, "--groups 1", func(f *older) {
 		f.boot()
 		f.save("marked")
-		f.Binary = f.ours
+		f.Binary = rigtest.LastRelease(t)
 		f.MustRun("upgrade", "--files-only", "hold")
 		f.swapAll(f.theirs)
 		f.MustRun("upgrade", "--files-only", "waive")
 		rig.Kill(f.voters...)
+		f.Binary = f.ours
 		f.MustFail("Group 0 could lose any write after entry", "migrate")
 	})
 }
@@ -110,7 +113,7 @@ func TestMigrateRefusesARolledBackGroupWhichCanThenBeRecovered(t *testing.T) {
 			t.Fatal("the way back has been closed")
 		}
 
-		f.GiveWitnesses("migrate", "--without", "1")
+		f.GiveWitnesses("--without", "1")
 		for range 2 { // the marks outlast the directories that they were written in
 			f.cutPower()
 			f.AwaitReady(f.group(0)...)
@@ -150,7 +153,7 @@ func TestMigrateAsksAboutDisksFromBeforeAnEnrolmentWhoseRecordsAreLost(t *testin
 		rollBack := f.snapshot(0)
 		f.Binary = f.ours
 		f.cutPower()
-		f.GiveWitnesses("migrate")
+		f.GiveWitnesses()
 		f.save("lost")
 
 		rig.Kill(f.voters...)

@@ -53,9 +53,6 @@ var eraMutants = []mutant{
 	{"disks: a log's stamp is not synced", "TestAWitnessLatchesIfThreeOfItsLogsLoseTheirEndsAfterAPowerCut", []edit{
 		{"protocol/voter/member.go", "m.writer.syncStamp()", ""},
 	}},
-	{"ids: an absent slot counts as an old build", "TestARecoverWithoutTwoSlotsStillRefusesALostID", []edit{
-		{"protocol/voter/level.go", "!voter.IsAbsent() && voter.Level < level", "voter.Level < level"},
-	}},
 	{"copies: damage lifts a refusal", "TestARefusedCopyWhoseOldFilesCannotBeReadStaysRefused", []edit{
 		{"protocol/evidence/summary.go", "s.Barred && s.Damage", "false && s.Damage"},
 	}},

@@ -187,7 +187,7 @@ func (c *Config) renderUnmarkedWrites() string {
 	if c.UnmarkedWrites == "" {
 		return ""
 	}
-	return fmt.Sprintf("\n# This matters only beside voters of 939c3e24.\nunmarked_writes = %q\n", c.UnmarkedWrites)
+	return fmt.Sprintf("\n# `muster migrate` removes this.\nunmarked_writes = %q\n", c.UnmarkedWrites)
 }
 
 func (c *Config) renderFirstGroups() string {

@@ -79,7 +79,7 @@ func (c *Config) checkKeyHomesEdit(edited *Config, force bool) error {
 	for _, name := range edited.HomeNames() {
 		is, was := edited.KeyHomes[name], c.KeyHomes[name]
 		if !edited.HasWitnesses() {
-			return errors.New("voters of the last release could not read homes: run `muster upgrade` first")
+			return errors.New("this fleet has no witnesses yet: run `muster migrate` first")
 		}
 		for _, zone := range is.Lead {
 			if edited.Zones[zone] == nil && !slices.Contains(was.Lead, zone) {

@@ -44,9 +44,6 @@ func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 	return next.UsingWitnesses(c.WitnessesInUse()), err
 }
 
-// FormedWitnessesLevel is the feature level of the first builds that can read [Config.FormedWitnesses].
-const FormedWitnessesLevel = 6
-
 // UsingWitnesses returns the configuration in which so many have groups. They must have been formed, since a group that restarts waits for all its own.
 func (c *Config) UsingWitnesses(count int) *Config {
 	next := *c

@@ -53,7 +53,7 @@ type Settings struct {
 	IDWindowSeconds int64  `toml:"id_window_seconds"`
 	// VolumeGiB is the size of a data voter's volume on Kubernetes. It is written down because a StatefulSet's cannot change.
 	VolumeGiB int64 `toml:"volume_gib"`
-	// UnmarkedWrites matters only while a group has voters of 939c3e24. See [Config.WaiveMarks].
+	// UnmarkedWrites is in the files of fleets that have no witnesses yet. See [Config.WaivesMarks].
 	UnmarkedWrites string `toml:"unmarked_writes"`
 	// Witnesses is how many keep a record of each group. With 1 a fleet runs five processes fewer for each 40 groups. That is
 	// off because such a witness's outage stops its groups. Choose it only where those processes cost too much. It is 0

@@ -7,9 +7,9 @@ import (
 	"example.com/muster/internal/config/fleet"
 )
 
-// GiveWitnesses runs `muster upgrade` or `muster migrate` on a fleet from an earlier release, and
+// GiveWitnesses runs `muster migrate` on a fleet from an earlier release, and
 // starts the witnesses that it adds. It returns all that the command printed.
-func (f *Fleet) GiveWitnesses(subcommand string, args ...string) string {
+func (f *Fleet) GiveWitnesses(args ...string) string {
 	f.t.Helper()
 	f.AwaitStarted()
 	ports := f.Settings.WitnessesFor(f.Groups) * blockPorts
@@ -19,7 +19,7 @@ func (f *Fleet) GiveWitnesses(subcommand string, args ...string) string {
 	ended, runner := make(chan struct{}), &Fleet{Options: f.Options, Config: f.Config, t: f.t}
 	go func() {
 		defer close(ended)
-		out, failure = runner.runConfirming(subcommand, args...)
+		out, failure = runner.runConfirming("migrate", args...)
 	}()
 	f.Await("fleet.toml has witnesses", func() error {
 		select {

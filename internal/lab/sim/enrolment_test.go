@@ -66,24 +66,6 @@ func TestAnEnrolmentFailsNoCallAndThenThreeDisksRestartTheGroup(t *testing.T) {
 	}
 }
 
-func TestAnEnrolmentWaitsForEveryVoterAndThenShutsOutTheLastRelease(t *testing.T) {
-	scenario(t, func(w *World) {
-		w.Level = session.FloorLevel
-		five := w.FormUnenrolled(2)
-		w.NameWitnesses()
-		w.Level = 0
-		for slot, p := range five {
-			w.AwaitWrite()
-			w.Enrol(w.Leader())
-			w.Throughout(second, "it has no records", func() bool { return len(w.Roster().Records) == 0 })
-			five[slot] = p.Restart()
-			seated(w, five[slot])
-		}
-		enrolled(w)
-		w.Require("the level has risen", w.Roster().Level == session.WitnessLevel)
-	})
-}
-
 func TestAGroupWithoutRecordsRestartsOnlyWhenItIsMigrated(t *testing.T) {
 	for _, named := range []bool{false, true} {
 		variant(t, fmt.Sprint("fleet.toml has witnesses: ", named), func(w *World) {
@@ -103,7 +85,7 @@ func TestAGroupWithoutRecordsRestartsOnlyWhenItIsMigrated(t *testing.T) {
 	}
 }
 
-// A coordinator of the last release knows no such doubt.
+// A coordinator of a release without witnesses knows no such doubt.
 func TestNoVoterPromisesInAnUnsignedRollCallThatNoRecordsBack(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.FormUnenrolled(1)

@@ -8,7 +8,6 @@ import (
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -127,12 +126,11 @@ func TestAnAutomaticRollCallInstallsNoInventedLog(t *testing.T) {
 	})
 }
 
-func TestOpenBugOneCertificateLatchesAWitnessOfTheLastRelease(t *testing.T) {
+func TestOpenBugOneCertificateLatchesAWitnessWithoutAPass(t *testing.T) {
 	showsOpenBug(t, "one message from a thief has latched a healthy witness", func(w *World) bool {
 		w.Be(LoneWitness)
 		w.Excuse()
-		w.Level = session.WitnessLevel
-		a, b, _, _, _ := serving(w)
+		a, b := servingWithoutAPass(w)
 		era := w.Roster().Era
 		newThief(1, era+1).tell(a, &message.Fork{Older: era, Newer: era + 1})
 		return w.Within(patience, b.Is(voter.RecoveryRequired))

@@ -49,7 +49,7 @@ func (w *World) Form() (a, b, c, d, e *Process) {
 func (w *World) completeForm(p *Process, order orders.Order) {
 	order.Level = cmp.Or(w.Level, session.NewestLevel)
 	order.Lossless = w.ward != nil && !w.forgets
-	order.DatedIDs = w.ward == nil && order.Level >= session.DatedIDsLevel
+	order.DatedIDs = w.ward == nil
 	if f := w.fleet; f != nil {
 		first := f.hints.FirstGroups()
 		holdings := ownership.Take(fleetName, first, first, f.tables).HoldingsFor(w.group, nil)

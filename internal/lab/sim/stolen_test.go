@@ -82,12 +82,28 @@ func TestOneCertificateFencesNobody(t *testing.T) {
 	})
 }
 
+// servingWithoutAPass forms a witness as release 85a9e87a did. The pass stays on its founder's disk, which is then lost.
+func servingWithoutAPass(w *World) (a, b *Process) {
+	var founder *Process
+	trap := w.Catch(func(p Packet) bool {
+		if chunk, ok := p.Body.(*message.Chunk); ok && chunk.Head != nil {
+			founder, chunk.Head.TailKey = p.From, roster.TailKey{}
+		}
+		return false
+	})
+	serving(w)
+	trap.Lift()
+	founder.RestartOn(w.NewDirectory())
+	five := w.Processes()
+	seated(w, five...)
+	return five[0], five[1]
+}
+
 // This is the stated limit: a single report of a fork is believed, and a thief can make one up.
 func TestOneCertificateCanLatchAGroupUntilRecover(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Be(LoneWitness)
-		w.Level = session.WitnessLevel // so it has no pass
-		a, _, _, _, _ := serving(w)
+		a, _ := servingWithoutAPass(w)
 		kept, era := save(w, "session"), w.Roster().Era
 		thief := newThief(1, era+1)
 		undisturbed(w, func(p *Process) { thief.tell(p, &message.Fork{Older: math.MaxUint64}) }) // no recover could write that off

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
@@ -32,16 +31,16 @@ func CheckUpgraded(groups []*Group, level int) error {
 type Rollback struct {
 	// Level is the highest feature level that a group has used. That group refuses any build below it.
 	Level int `json:"feature_level"`
-	// Closed means that this is the level of the newest build that runs, or that no build of this level can read the fleet's files.
+	// Closed means that this is the level of the newest build that runs.
 	Closed bool   `json:"closed"`
 	Says   string `json:"says"`
 }
 
 func RollbackOf(groups []*Group) Rollback {
 	used, offered, unheard := map[int]int{}, session.FirstLevel, false
-	r := Rollback{Level: session.FirstLevel}
+	r := Rollback{Level: session.FloorLevel}
 	for _, g := range groups {
-		used[g.Roster.Level]++
+		used[max(g.Roster.Level, session.FloorLevel)]++
 		r.Level, unheard = max(r.Level, g.Roster.Level), unheard || !g.Health.Serving()
 		for _, p := range g.Running() {
 			offered = max(offered, p.Status.FeatureLevel)
@@ -49,31 +48,18 @@ func RollbackOf(groups []*Group) Rollback {
 	}
 	isUpgraded := func(g *Group) bool { return g.predatesWitnesses() || g.KeepsOlderRules(offered) }
 	switch {
-	case offered >= session.WitnessLevel && !slices.ContainsFunc(groups, isUpgraded):
+	case offered < session.FloorLevel, !slices.ContainsFunc(groups, isUpgraded):
 		return Rollback{}
-	case r.Level >= offered && r.Level > session.FirstLevel:
+	case r.Level >= offered:
 		r.Closed = true
 		r.Says = fmt.Sprintf("rollback closed to builds below feature level %d, which %d of %s used",
 			r.Level, used[r.Level], Count(len(groups), "group"))
-	case unheard || offered == session.FirstLevel:
+	case unheard:
 		return Rollback{}
 	default:
 		r.Says = fmt.Sprintf("rollback open to builds of feature level %d or later", r.Level)
 	}
 	return r
-}
-
-// With allows for a fleet's files: no build can read a fleet.toml that has a later one's settings.
-func (r Rollback) With(f *fleet.Config) Rollback {
-	level, setting := session.WitnessLevel, "witnesses"
-	if f.FormedWitnesses > 0 {
-		level, setting = fleet.FormedWitnessesLevel, "formed_witnesses until a resize has formed the rest"
-	}
-	if r.Says == "" || r.Level >= level || !f.HasWitnesses() {
-		return r
-	}
-	return Rollback{Level: r.Level, Closed: true,
-		Says: fmt.Sprintf("rollback closed to builds below feature level %d, since fleet.toml has %s", level, setting)}
 }
 
 // predatesWitnesses reports whether a group shows any sign of having run a release that had none.
@@ -116,7 +102,7 @@ func LowestLevel(groups []*Group) int {
 }
 
 // FoundingLevel returns the [orders.Order.Level] for a group. A new fleet begins at the newest level. In any other, the
-// group rises only as far as all the rest have, so that neither a grow nor a recover finishes an upgrade.
+// group keeps its level, or rises as far as all the rest have, so that neither a grow nor a recover finishes an upgrade.
 func FoundingLevel(all []*Group, g *Group, fleetIsNew bool) int {
 	level, known := session.NewestLevel, fleetIsNew
 	for _, other := range all {
@@ -124,15 +110,15 @@ func FoundingLevel(all []*Group, g *Group, fleetIsNew bool) int {
 			level, known = min(level, other.Roster.Level), true
 		}
 	}
-	if !known || level <= session.FloorLevel || g.HasSlotDown() || CheckUpgraded([]*Group{g}, level) != nil {
-		return 0
+	if !known {
+		level = 0
 	}
-	return level
+	return max(level, g.Roster.Level, session.FloorLevel)
 }
 
 // WitnessFoundingLevel is [FoundingLevel] for a witness, which follows the data groups.
 func WitnessFoundingLevel(groups []*Group, w *Group, fleetIsNew bool) int {
-	return max(session.WitnessLevel, min(FoundingLevel(groups, w, fleetIsNew), LowestLevel(groups)))
+	return max(session.FloorLevel, min(FoundingLevel(groups, w, fleetIsNew), LowestLevel(groups)))
 }
 
 // CheckNotOutdated returns an error if a slot's process is one beside which this build does not run.
@@ -140,8 +126,9 @@ func CheckNotOutdated(groups []*Group) error {
 	for _, g := range groups {
 		for _, p := range g.Slots {
 			if p.Status != nil && p.Status.FeatureLevel < session.FloorLevel {
-				return fmt.Errorf("slot %d of group %d runs below feature level %d, and this build works only with release %s or later: %w",
-					p.Slot, g.Number, session.FloorLevel, session.FloorRelease, ErrNotUpgraded)
+				return fmt.Errorf("slot %d of %s runs below feature level %d, and this build works only with release %s or later. "+
+					"Upgrade to that release first, with its own muster and without MUSTER_FEATURE_LEVEL, or stop the fleet and start it on this one: see docs/operate/upgrade.md",
+					p.Slot, witness.GroupName(g.Number), session.FloorLevel, session.FloorRelease)
 			}
 		}
 	}
@@ -151,14 +138,14 @@ func CheckNotOutdated(groups []*Group) error {
 // CheckUpgradable returns an error unless the fleet can go to this build one host at a time.
 func (c *Client) CheckUpgradable(ctx context.Context) error {
 	groups := c.LookTwice(ctx)
-	if err := CheckNotOutdated(groups); err != nil {
+	if err := CheckNotOutdated(slices.Concat(groups, c.Look(ctx, c.Config.WitnessGroups()...))); err != nil {
 		return err
 	}
 	notes, err := c.Config.LossNotes()
 	inDoubt := func(g *Group) bool { return g.Leader() != nil && g.MayHideReturn() }
 	if err == nil && (len(notes) > 0 || slices.ContainsFunc(groups, inDoubt)) {
-		err = fmt.Errorf("a recover below feature level %d may have left an alias on two sessions: first run `%s`, with the muster that the voters run",
-			session.FloorLevel, c.Command("recover", "--all --aliases"))
+		err = fmt.Errorf("a recover below feature level %d may have left an alias on two sessions: first run `%s`",
+			session.RecoveriesLevel, c.Command("recover", "--all --aliases"))
 	}
 	return err
 }

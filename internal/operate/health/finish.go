@@ -46,7 +46,7 @@ func unfinishedUpgrade(c *admin.Client, groups []*admin.Group) *UnfinishedUpgrad
 			}
 		}
 	}
-	if len(u.Groups)+len(u.Witnesses) == 0 || offered < session.DatedIDsLevel {
+	if len(u.Groups)+len(u.Witnesses) == 0 || offered < session.FloorLevel {
 		return nil
 	}
 	return u

@@ -175,29 +175,15 @@ func TestLoadCountsWhatAVoterDidWhileItDidNotAnswer(t *testing.T) {
 	}
 }
 
-func TestNoRollbackIsOfferedToABuildThatCannotReadTheFleetsFiles(t *testing.T) {
+func TestNoRollbackIsOfferedToABuildBelowTheFloor(t *testing.T) {
 	answers := admintest.Healthy()
-	answers[0].Status.Roster.Level, answers[0].Status.Roster.Records = session.WitnessLevel-1, nil
+	answers[0].Status.Roster.Level = session.FloorLevel - 1
+	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 1})
+	require.NoError(t, err)
 	for _, a := range answers {
 		a.Status.FeatureLevel = session.NewestLevel
 	}
-	for unenrolled, want := range map[bool]string{true: "rollback open", false: "rollback closed"} {
-		f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 1, Unenrolled: unenrolled})
-		require.NoError(t, err)
-		if got := reportOn(t, f, answers).Totals.Rollback; !strings.HasPrefix(got.Says, want) || got.Closed == unenrolled {
-			t.Errorf("got %+v, want %s", got, want)
-		}
-	}
-}
-
-func TestNoRollbackIsOfferedWhileAGrowHasWitnessesToForm(t *testing.T) {
-	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 2})
-	require.NoError(t, err)
-	open := admin.Rollback{Level: session.WitnessLevel, Says: "rollback open"}
-	if got := open.With(f); got != open {
-		t.Errorf("with every witness formed, got %+v", got)
-	}
-	if got := open.With(f.UsingWitnesses(1)); !got.Closed || !strings.Contains(got.Says, "formed_witnesses") {
-		t.Errorf("got %+v, want it closed", got)
+	if got := reportOn(t, f, answers).Totals.Rollback; got.Closed || got.Level != session.FloorLevel {
+		t.Errorf("got %+v, want it open to level %d", got, session.FloorLevel)
 	}
 }

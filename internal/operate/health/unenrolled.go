@@ -2,11 +2,11 @@ package health
 
 import "example.com/muster/internal/operate/admin"
 
-// findUnenrolled fails no check, since a rolling upgrade waits for those after each host.
+// findUnenrolled notes the groups that serve without witnesses.
 func (r *Report) findUnenrolled(c *admin.Client) {
 	for _, g := range r.Groups {
 		if g.Health.Serving() && g.AwaitsEnrolment() {
-			r.Unenrolled, r.Enrol = append(r.Unenrolled, g.Number), c.Command("upgrade", "")
+			r.Unenrolled, r.Enrol = append(r.Unenrolled, g.Number), c.Command("migrate", "")
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 func (m *Mover) NewPlan(ctx context.Context, goal int, choose func(keyspace.Map) []keyspace.Transfer) (*Plan, error) {
 	c := m.Client
 	if !c.Config.HasWitnesses() {
-		return nil, fmt.Errorf("hash slots move only in a fleet that has witnesses: first run `%s`", c.Command("upgrade", ""))
+		return nil, fmt.Errorf("hash slots move only in a fleet that has witnesses: first run `%s`", c.Command("migrate", ""))
 	}
 	groups := c.LookAtAll(ctx)
 	if !slices.ContainsFunc(groups, (*admin.Group).Answers) {

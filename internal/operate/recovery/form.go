@@ -16,7 +16,6 @@ import (
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -116,7 +115,7 @@ func Found(ctx context.Context, c *admin.Client, all []*admin.Group, g *admin.Gr
 	return formOne(ctx, c, g, again, func(o *orders.Order) {
 		o.Grant, o.RetiredAt = orders.NewGrant(c.Config.Name, c.Config.FirstGroups, g.Number, step.Found, key), &step.RetiredAt
 		o.Lossless, o.Level = true, admin.FoundingLevel(all, g, true)
-		OrderHorizon(o, g, rescue.FleetDatesIDs(all, min(o.Level, admin.LowestLevel(all)) >= session.DatedIDsLevel), firstHorizon(c, all))
+		o.DatedIDs, o.Horizon = rescue.FleetDatesIDs(all, true), firstHorizon(c, all)
 	})
 }
 

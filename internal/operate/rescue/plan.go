@@ -8,7 +8,6 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/store/keyspace"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -110,7 +109,7 @@ func NewPlan(op Operator, e Evidence, forget bool) *Plan {
 func (g *GroupPlan) judgeRecords(forget bool) {
 	g.Lossy = g.Lossy || forget || len(g.MustBeDead) > 0
 	if !g.Lossy && !g.Survey.VouchesForRecords() {
-		g.Lossy, g.InDoubt = true, admin.LowestLevel([]*admin.Group{g.Group}) >= session.DoubtLevel
+		g.Lossy, g.InDoubt = true, true
 	}
 }
 

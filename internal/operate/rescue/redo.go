@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/keyspace"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -60,9 +58,9 @@ func (p *Plan) redoMoves() {
 	}
 }
 
-// mayRedo reports whether a group has whole records that its log does not fit, and voters that can make a move again.
+// mayRedo reports whether a group has whole records that its log does not fit.
 func (e Evidence) mayRedo(f *Finding) bool {
-	return f.Log != nil && e.Census.Groups[f.Group.Number].IsRecorded() && admin.LowestLevel([]*admin.Group{f.Group}) >= session.RedoLevel
+	return f.Log != nil && e.Census.Groups[f.Group.Number].IsRecorded()
 }
 
 // moveFrom returns the move that gives a target those of its hash slots which a source's log still has, and which no group is sending. It may have none.
@@ -169,7 +167,7 @@ func (p *Plan) awaitParcels(g *GroupPlan) {
 	for _, source := range p.Fleet {
 		serves := source.Health.Serving() || slices.Contains(slices.Concat(p.Stages...), p.partOf(source.Number))
 		m := keyspace.Move{Source: source.Number, HashSlots: p.parcelFor(g, source.Number)}
-		if serves && len(m.HashSlots) > 0 && admin.LowestLevel([]*admin.Group{source}) >= session.RedoLevel {
+		if serves && len(m.HashSlots) > 0 {
 			to.Map = to.Map.Before(&m)
 			p.keepFor(g, source.Number, m.HashSlots)
 		}

@@ -221,9 +221,7 @@ func (r *Restore) order(now time.Time, g *admin.Group, c *owners.Census) Deliver
 		order.Records = &orders.RecordTerms{Take: set.List()}
 	}
 	order.DatedIDs = FleetDatesIDs(p.Fleet, p.backup.DatedIDs)
-	if g.CountSlots(func(p admin.Process) bool { return p.Status.FeatureLevel < orders.ConfirmedLevel }) == 0 {
-		order.Confirmed = p.eraOf(g.Number)
-	}
+	order.Confirmed, order.Level = p.eraOf(g.Number), admin.FoundingLevel(p.Fleet, g, false)
 	return Delivery{g.Slots[coordinator].Addr, order}
 }
 

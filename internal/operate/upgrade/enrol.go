@@ -15,7 +15,6 @@ import (
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/orders"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -56,17 +55,17 @@ func (u *Upgrade) look(ctx context.Context) []*admin.Group {
 	return u.LookGently(ctx, slices.DeleteFunc(u.EveryGroup(), func(g int) bool { return slices.Contains(u.Without, g) }))
 }
 
-// IsUnfinished reports whether the fleet lacks witnesses, or some group is seen to lack its records.
-func IsUnfinished(ctx context.Context, c *admin.Client) bool {
-	return !c.Config.HasWitnesses() || slices.ContainsFunc(c.LookAtAll(ctx), (*admin.Group).AwaitsEnrolment)
-}
-
-// CheckFinished is for the commands that rely on the witnesses' records, or would void the old marks.
+// CheckFinished is for the commands that rely on this release's voters and the witnesses' records, or would void the old marks.
 func CheckFinished(ctx context.Context, f *fleet.Config) error {
 	c := admin.NewClient(f)
 	defer c.Close()
-	_, onKubernetes := kube.Namespace(f)
-	if outOfReach := onKubernetes && f.HasAuthority(); !f.HasWitnesses() || !outOfReach && IsUnfinished(ctx, c) {
+	var groups []*admin.Group
+	if _, onKubernetes := kube.Namespace(f); !onKubernetes || !f.HasAuthority() { // or else they are out of reach
+		groups = c.LookAtAll(ctx)
+	}
+	if err := admin.CheckNotOutdated(groups); err != nil {
+		return err
+	} else if !f.HasWitnesses() || slices.ContainsFunc(groups, (*admin.Group).AwaitsEnrolment) {
 		return ErrUnfinished(c)
 	}
 	return nil
@@ -74,8 +73,7 @@ func CheckFinished(ctx context.Context, f *fleet.Config) error {
 
 // ErrUnfinished says what to run.
 func ErrUnfinished(c *admin.Client) error {
-	return fmt.Errorf("this fleet comes from an earlier release, and not every group has witnesses yet: first run `%s`, "+
-		"or `%s` if a group has stopped", c.Command("upgrade", ""), c.Command("migrate", ""))
+	return fmt.Errorf("this fleet comes from an earlier release, and not every group has witnesses yet: first run `%s`", c.Command("migrate", ""))
 }
 
 // Placed returns the fleet's configuration as it will be with witnesses.
@@ -87,7 +85,7 @@ func (u *Upgrade) Placed() (*fleet.Config, error) {
 	return u.Config.WithWitnesses(placement)
 }
 
-// AddWitnesses puts them in fleet.toml, unless they are there. No voter may be of the last release.
+// AddWitnesses puts them in fleet.toml, unless they are there.
 func (u *Upgrade) AddWitnesses(ctx context.Context) error {
 	if u.Config.HasWitnesses() {
 		return nil
@@ -96,7 +94,7 @@ func (u *Upgrade) AddWitnesses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	u.tell("Adding %d witnesses' voters to fleet.toml. There is no way back to %s from here.", len(placed.WitnessVoters)*fleet.Slots, session.FloorRelease)
+	u.tell("Adding %d witnesses' voters to fleet.toml. There is no way back to the old release from here.", len(placed.WitnessVoters)*fleet.Slots)
 	return u.publish(ctx, func(ctx context.Context) error { return u.Config.AddWitnesses(ctx, placed) })
 }
 
@@ -112,7 +110,7 @@ func (u *Upgrade) formWitnesses(ctx context.Context) error {
 		return err
 	}
 	// Other folders must learn that they have been formed, and never form them again.
-	return u.publish(ctx, func(ctx context.Context) error { return u.Config.PublishRecords(ctx, "upgrade: form witnesses") })
+	return u.publish(ctx, func(ctx context.Context) error { return u.Config.PublishRecords(ctx, "migrate: form witnesses") })
 }
 
 func (u *Upgrade) awaitWitnesses(ctx context.Context) error {

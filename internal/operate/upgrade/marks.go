@@ -48,11 +48,11 @@ func (u *Upgrade) gatherMarks(ctx context.Context) (*marks, error) {
 	})
 }
 
-// markFiles asks a voter for them. One of the last release cannot be asked, but its disk may be in this folder.
+// markFiles asks a voter for them. If it is down, its disk may be in this folder.
 func (u *Upgrade) markFiles(ctx context.Context, group int, p admin.Process) (files [][]byte, err error) {
 	f := u.Config
 	switch {
-	case p.Runs() && !isOld(p):
+	case p.Runs():
 		err = u.Ask(ctx, admin.AskTimeout, group, p.Addr, adminapi.OldMarksPath, nil, &files)
 		return files, err
 	case f.Local() && f.HasData(fleet.Voter{Group: group, Slot: p.Slot}):
@@ -76,6 +76,9 @@ func (m *marks) checkLog(group int, plan *orders.Migration) error {
 	}
 	return nil
 }
+
+// storers is how many voters of a neighbouring group had to store a write's mark.
+const storers = 2
 
 // checkHeard requires that no two voters of a neighbour can have a later mark. One that has none may have lost its disk.
 func (m *marks) checkHeard(group, groups int) error {

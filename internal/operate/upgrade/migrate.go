@@ -16,7 +16,6 @@ import (
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
@@ -40,45 +39,31 @@ type restart struct {
 	coordinator string
 	plan        orders.Plan
 	holding     *keyspace.Holding // of the best log
-	// byLastRelease means that the coordinator runs that, and so has checked the marks itself.
-	byLastRelease bool
 }
 
-// Run also enrols every group, unless some voter is below this release's level.
+// Run also enrols the groups that serve already.
 func (m *Migration) Run(ctx context.Context) error {
 	if m.Unattended && m.Config.ManualRollCall() {
 		return errors.New(`fleet.toml has roll_call = "manual"`)
 	}
+	if err := admin.CheckNotOutdated(m.LookAtAll(ctx)); err != nil {
+		return err
+	}
 	// Witnesses come first, so that each founding makes its records, and no group serves without them.
 	if !m.Config.HasWitnesses() {
-		if _, err := m.awaitPlans(ctx); err != nil {
+		if !m.canSendFiles() {
+			return fmt.Errorf("this command cannot send fleet.toml to this fleet's voters: first run `%s`, as docs/operate/upgrade.md says",
+				m.Command("migrate", "--files-only"))
+		} else if _, err := m.awaitPlans(ctx); err != nil {
 			return fmt.Errorf("%w\nNothing has been changed", err)
-		}
-		if err := m.addWitnessesIfUpgraded(ctx); err != nil {
+		} else if err := m.AddWitnesses(ctx); err != nil {
 			return err
 		}
-	}
-	if !m.Config.HasWitnesses() {
-		err := m.restartAll(ctx)
-		if err == nil {
-			m.tell("The groups serve, and have no witnesses yet. Go on with `%s`.", m.Command("upgrade", ""))
-		}
-		return err
 	}
 	for _, step := range []func(context.Context) error{m.formWitnesses, m.lookAtWitnesses, m.restartAll, m.enrol} {
 		if err := step(ctx); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-func (m *Migration) addWitnessesIfUpgraded(ctx context.Context) error {
-	err := admin.CheckUpgraded(m.LookAtAll(ctx), session.WitnessLevel)
-	if err == nil && m.canSendFiles() && m.Config.HasAuthority() && admin.LowestLevel(m.look(ctx)) >= session.WitnessLevel {
-		return m.AddWitnesses(ctx)
-	} else if m.Unattended {
-		return cmp.Or(err, errors.New("it cannot be given witnesses from this folder"))
 	}
 	return nil
 }
@@ -103,9 +88,8 @@ func (m *Migration) restart(ctx context.Context, r restart) error {
 	if err := cmp.Or(err, keyErr); err != nil {
 		return err
 	}
-	if f := m.Config; f.HasWitnesses() { // for the new records. The last release could not verify an order that has this
-		order.Grant = orders.NewGrant(f.Name, f.FirstGroups, order.Group, witness.HoldingsOf(r.holding.Ownership(f.FirstGroups)), key)
-	}
+	f := m.Config
+	order.Grant = orders.NewGrant(f.Name, f.FirstGroups, order.Group, witness.HoldingsOf(r.holding.Ownership(f.FirstGroups)), key) // for the new records
 	if err := m.Deliver(ctx, r.coordinator, order); err != nil {
 		return err
 	}
@@ -180,7 +164,7 @@ func (m *Migration) survey(ctx context.Context, g *admin.Group, owners *owners) 
 	if i := slices.IndexFunc(g.Slots[:], func(p admin.Process) bool { return !p.Runs() }); i >= 0 {
 		return r, fmt.Errorf("slot %d of group %d has no process at %s: start one, on an empty directory if need be", i, g.Number, g.Slots[i].Addr)
 	}
-	r, err = m.surveyByNewest(ctx, *g)
+	r.plan, r.coordinator, err = m.Survey(ctx, g)
 	if err != nil {
 		return r, err
 	}
@@ -199,31 +183,13 @@ func (m *Migration) survey(ctx context.Context, g *admin.Group, owners *owners) 
 	case err != nil:
 		return r, doubt{fmt.Errorf("group %d: %w", g.Number, err)}
 	case m.Unattended && m.isUnmarked(r):
-		return r, admin.Permanent(fmt.Errorf("group %d has served on this release, or may have, so no mark would show it if its disks had been restored", g.Number))
+		return r, admin.Permanent(fmt.Errorf("group %d has served on a release without marks, or may have, so no mark would show it if its disks had been restored", g.Number))
 	}
 	r.holding, err = m.hearLog(ctx, g, r.plan.Migration.Slots[r.plan.Migration.Winner].Process)
 	if err != nil {
 		return r, err
 	}
 	return r, owners.add(g.Number, r.holding)
-}
-
-// surveyByNewest has a voter of this release make the plan, if the group has one.
-func (m *Migration) surveyByNewest(ctx context.Context, g admin.Group) (r restart, err error) {
-	r.byLastRelease = g.CountSlots(isOld) == roster.Slots
-	for slot, p := range g.Slots {
-		if isOld(p) && !r.byLastRelease {
-			g.Slots[slot].Condition = admin.Down
-		}
-	}
-	r.plan, r.coordinator, err = m.Survey(ctx, &g)
-	if r.byLastRelease { // which gives its doubts only in words
-		waived := func(doubt string) bool {
-			return strings.Contains(doubt, `roll_call = "manual"`) || m.Unchecked && strings.Contains(doubt, "hold its marks and do not answer")
-		}
-		r.plan.Migration = &orders.Migration{Slots: r.plan.Slots, Winner: r.plan.Winner, Doubts: slices.DeleteFunc(r.plan.Doubts, waived)}
-	}
-	return r, err
 }
 
 func (m *Migration) hearLog(ctx context.Context, g *admin.Group, winner roster.Process) (*keyspace.Holding, error) {
@@ -251,9 +217,6 @@ func (m *Migration) checkMarks(ctx context.Context, restarts []restart) error {
 	}
 	var doubts []error
 	for _, r := range restarts {
-		if r.byLastRelease {
-			continue
-		}
 		err := marks.checkLog(r.plan.Group, r.plan.Migration)
 		if err == nil && !m.Unchecked {
 			err = marks.checkHeard(r.plan.Group, m.Config.Groups)

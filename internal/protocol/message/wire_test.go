@@ -2,7 +2,6 @@ package message
 
 import (
 	"bytes"
-	"errors"
 	"reflect"
 	"testing"
 
@@ -63,25 +62,4 @@ func FuzzParseMessage(f *testing.F) {
 			}
 		}
 	})
-}
-
-// A leader of 939c3e24 goes on speaking of marks during a rolling upgrade.
-func TestTheLastReleasesWordOfMarksClosesNoLink(t *testing.T) {
-	withBody := func(kind Body, text string) []byte {
-		return append(Append(nil, Message{Body: kind})[:wireHeader], text...)
-	}
-	for _, b := range [][]byte{
-		withBody(&Hello{}, `{"MarksLate":3,"Unmarked":{"After":1,"Through":2,"Footprint":{"Everything":true}},"HoldersAnswer":true}`),
-		withBody(&Answer{}, `{"Nonce":1,"Holding":{"Marks":["AQICAgIBAgICAg=="]},"FixedHolders":10}`),
-		Append(nil, Message{Body: &Raft{Message: &pb.Message{Type: pb.MsgHeartbeat.Enum(), Vote: new(uint64(7))}}}),
-	} {
-		if _, err := Parse(b); err != nil {
-			t.Errorf("%q: %v", b, err)
-		}
-	}
-	rollback := withBody(&Hello{}, `{"Era":2,"Mark":"AQICAgIBAgICAg=="}`)
-	rollback[0] = 19
-	if _, err := Parse(rollback); !errors.Is(err, ErrUnknownKind) {
-		t.Errorf("a report of a rollback ends in %v, and should be dropped", err)
-	}
 }

@@ -19,9 +19,9 @@ type Grant struct {
 	Signatures [][]byte `json:"signatures,omitempty"`
 	// Overrules means that the log must give up hash slots, or take some back, even if it fits the surviving record.
 	Overrules bool `json:"overrules,omitzero"`
-	// InPlaceOf is what the records must show, if Holdings differ from that by a move that is made again. It needs [session.RedoLevel].
+	// InPlaceOf is what the records must show, if Holdings differ from that by a move that is made again.
 	InPlaceOf *witness.Holdings `json:"in_place_of,omitempty"`
-	// Carried are as for [session.Store.Adopt]. They need [session.RedoLevel], as TargetsDeeds do.
+	// Carried are as for [session.Store.Adopt].
 	Carried []keyspace.Range `json:"carried,omitempty"`
 	// TargetsDeeds, if any, go with the moves of Signatures.
 	TargetsDeeds []*keyspace.Deed `json:"targets_deeds,omitempty"`

@@ -21,7 +21,7 @@ type Migration struct {
 	Log history.History `json:"log"`
 	// Marks are those by which that release had latched the group.
 	Marks []string `json:"marks,omitempty"`
-	// Unmarked means that this release has been seated in the group, so that it may have answered writes which no mark covers.
+	// Unmarked means that a release without marks has been seated in the group, so that it may have answered writes which no mark covers.
 	Unmarked bool `json:"unmarked,omitzero"`
 }
 
@@ -37,7 +37,7 @@ func NewMigration(fleet string, group, slot int, verdict *evidence.Verdict) *Mig
 		if r := c.Storage.Roster; r != nil && slot == m.Winner {
 			m.Log = history.History{Foundings: r.Foundings, End: c.Storage.Last}
 			for _, seat := range r.Seats {
-				m.Unmarked = m.Unmarked || seat.Voter.Level > session.FloorLevel
+				m.Unmarked = m.Unmarked || seat.Voter.Level >= session.WitnessLevel
 			}
 		}
 	}
@@ -55,9 +55,7 @@ func (p Plan) MigrationOrder(wall time.Time) (Order, error) {
 		return Order{}, errors.New(strings.Join(p.Migration.Doubts, "; "))
 	}
 	p.Slots, p.Winner = p.Migration.Slots, p.Migration.Winner
-	o, err := p.Order(Migrate, wall)
-	o.Lossless = true // for a founder of the last release, which takes any order for a recovery
-	return o, err
+	return p.Order(Migrate, wall)
 }
 
 // Migrates reports whether there is an order, and it is a migration.

@@ -53,24 +53,22 @@ type Order struct {
 	// only make a founder refuse. It is left out of the signature, which voters and witnesses of an older build must verify too.
 	RetiredAt *witness.Position `json:"retired_at,omitempty"`
 	// Lossy means that a recover may lose writes, so that its founding closes the group to aliases.
-	// An older build could not verify an order that has it.
 	Lossy bool `json:"lossy,omitzero"`
-	// Lossless means that a recover or a form loses none. An order has neither if its group may have a voter of an older build.
+	// Lossless means that a recover or a form loses none.
 	Lossless bool `json:"lossless,omitzero"`
-	// DoubtsRecords has a witness's lossy recover keep its records in doubt. It is only for five voters of [session.DoubtLevel].
+	// DoubtsRecords has a witness's lossy recover keep its records in doubt.
 	DoubtsRecords bool `json:"doubts_records,omitzero"`
-	// Level is the feature level at which a form or a recover begins, if that is above session.FloorLevel.
-	// All five voters must offer it, since a build of the floor level could not verify an order that has it.
+	// Level is the feature level to which the founding rises, if all its voters offer that.
 	Level int `json:"level,omitzero"`
 	// Records is set in a recover of a group that has witnesses.
 	Records *RecordTerms `json:"records,omitempty"`
 	// DatedIDs has a founding that begins from no log keep a horizon of IDs. Any other goes on as its log does.
 	DatedIDs bool `json:"dated_ids,omitzero"`
-	// Horizon is births that the founding puts behind that horizon. It and DatedIDs are only for five voters of [session.DatedIDsLevel].
+	// Horizon is births that the founding puts behind that horizon.
 	Horizon writeid.Span `json:"horizon,omitzero"`
 	// Restore is the ID of the restore that the order is part of.
 	Restore string `json:"restore,omitzero"`
-	// Confirmed is the era that a restore's plan showed. It is only for five voters of [ConfirmedLevel].
+	// Confirmed is the era that a restore's plan showed.
 	Confirmed uint64 `json:"confirmed,omitzero"`
 	Signature []byte `json:"signature,omitempty"`
 }
@@ -126,9 +124,6 @@ func (o *Order) signedText() []byte {
 
 // Restores reports whether there is an order, and it is a restore.
 func (o *Order) Restores() bool { return o != nil && o.Kind == Restore }
-
-// ConfirmedLevel is the feature level of the builds that can verify an order with Confirmed.
-const ConfirmedLevel = 6
 
 // IsLateFor reports whether a restore's order would empty more than its operator agreed to lose: since then that
 // restore has opened the group, or another command has founded it.

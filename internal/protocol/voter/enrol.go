@@ -15,7 +15,7 @@ import (
 // A data group that comes from a release without witnesses has no records. It serves without receipts, and promises
 // in no unsigned roll call. On an operator's order its leader enrols it, while it serves:
 //
-//  1. It raises the feature level, which shuts out the builds that would answer without a receipt.
+//  1. It waits for the feature level to rise, which shuts out the builds that would answer without a receipt.
 //  2. It creates the records with empty lists. They are in no set, so no founder takes them
 //     and goes on from a log that lacks the writes which are still being answered without them.
 //  3. It commits an entry that names them, and has the key for their tails. From that entry on, answers need receipts.
@@ -37,11 +37,8 @@ func (v *Voter) enrol(o *orders.Order) error {
 	case l.notes.needed():
 	case len(v.configuredWitnesses()) == 0:
 		return errors.New("this voter's fleet.toml names no witnesses yet")
-	case !l.mayLog(session.WitnessLevel):
-		return errors.New("not all five voters have been upgraded")
 	case l.enrolment == nil:
 		l.enrolment = &enrolment{proof: binfmt.JSON(o)}
-		l.proposedLevel = max(l.proposedLevel, session.WitnessLevel)
 		for _, w := range v.configuredWitnesses() {
 			l.enrolment.creations = append(l.enrolment.creations, l.newCreation(w))
 		}

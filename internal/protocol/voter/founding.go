@@ -9,7 +9,6 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
@@ -37,25 +36,21 @@ func newFounding(e *env, b *message.BeginEra, log *datadir.Contents, order *orde
 
 // apply begins the era on a log, with all that the order asks for. It reports whether that gave up sessions which the log holds.
 func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
-	ownCeiling := state.Sessions.LossCeiling() // before its level rises
+	ownCeiling, mayLog := state.Sessions.LossCeiling(), state.Roster.Level >= replica.KeepLevel // before its level rises
 	if f.order.Accounts() && !state.MayHideLoss() {
 		state.Roster.AccountedEra = f.Term
 		state.Roster.BeganAccounted = state.Roster.BeganAccounted || len(state.Roster.Foundings) == 0
 	}
 	if f.order != nil {
-		state.KeepHorizon(f.order.DatedIDs && allHaveLevel(f.Voters, session.DatedIDsLevel), f.order.Horizon)
+		state.KeepHorizon(f.order.DatedIDs, f.order.Horizon)
 	}
 	wall := f.latestDate()
 	state.Found(f.id, f.Term, f.order != nil, f.Voters, wall)
 	state.Sessions.RaiseLevel(foundingLevel(f.order, f.Voters))
 	recovers := f.order != nil && f.order.Kind == orders.Recover
-	// A loss that the store does not note now can never be reported, so that does not wait for the upgrade to be finished.
-	notesLoss := (f.order.Restores() || recovers && !f.order.Lossless) && f.takeover != nil && allHaveLevel(f.Voters, session.LossesLevel)
-	if notesLoss {
-		state.Sessions.RaiseLevel(session.LossesLevel)
-	}
+	notesLoss := (f.order.Restores() || recovers && !f.order.Lossless) && f.takeover != nil
 	state.RecordLevel()
-	if witness.Is(f.cfg.Group) && f.Last == (storage.EntryID{}) && allHaveLevel(f.Voters, proofLevel) {
+	if witness.Is(f.cfg.Group) && f.Last == (storage.EntryID{}) {
 		f.fillRandom(state.TailKey[:]) // a later pass would be unknown to the forks of earlier disks
 		state.Roster.Rebuilt = recovers
 	}
@@ -89,7 +84,7 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 		state.Sessions.CloseAliases(f.cfg.Group, f.Term, binary.LittleEndian.Uint64(f.id[:]))
 		state.RecordLevel()
 	}
-	if f.order == nil && (f.takeover == nil || f.takeover.isRoutine()) && state.Roster.Level >= replica.KeepLevel {
+	if f.order == nil && (f.takeover == nil || f.takeover.isRoutine()) && mayLog {
 		state.LogFounding()
 		return false
 	}

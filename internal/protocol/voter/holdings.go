@@ -26,7 +26,7 @@ func (v *Voter) CheckRecords() error {
 	if l == nil {
 		return nil
 	} else if !l.notes.needed() {
-		return errors.New("the group has no witnesses yet: run `muster upgrade`")
+		return errors.New("the group has no witnesses yet: run `muster migrate`")
 	}
 	for _, c := range l.notes.cursors {
 		if c.refusal != "" || c.timer.Silent() {

@@ -13,9 +13,6 @@ import (
 // A data voter that cannot reach a witness's leader asks a follower, which relays the request and its reply.
 // The leader still decides everything, so to the protocol that is only a slower link.
 
-// relayLevel is the feature level of the first build that takes a relayed request.
-const relayLevel = 6
-
 // relays are the requests whose replies a follower awaits, oldest first.
 type relays []relay
 
@@ -32,9 +29,6 @@ func (rs *relays) send(m *member, q *witness.Request, done func(witness.Reply)) 
 		return false
 	}
 	leader := m.incarnation(m.leaderID)
-	if m.Roster.Seats[leader.Slot].Voter.Level < relayLevel {
-		return false
-	}
 	r := relay{m.nextNumber(), m.clock.WaitForRelay(), q.Refuse(witness.Unavailable), done}
 	*rs = append(*rs, r)
 	m.sendTo(leader, &message.Hello{Relay: &message.Relay{Number: r.number, Request: q.Append(nil)}})

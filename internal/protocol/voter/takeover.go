@@ -10,7 +10,6 @@ import (
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -107,8 +106,6 @@ func (t *takeover) enlist(state *replica.Replica) {
 	var key roster.TailKey
 	t.fillRandom(key[:])
 	copy(key[:], t.pass[:])
-	state.Sessions.RaiseLevel(session.WitnessLevel)
-	state.RecordLevel()
 	state.Enlist(t.List(), key)
 	if t.order.Migrates() {
 		return // no record has given a receipt, and the log lacks nothing

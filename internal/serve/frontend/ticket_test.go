@@ -159,7 +159,7 @@ func TestAWriteThatWasRefusedForLackOfItsTokensKeyStaysRefusedWhenThatComes(t *t
 }
 
 func TestARepeatGetsItsFirstReplyThoughItsTokensKeyIsGone(t *testing.T) {
-	for level, refusal := range map[int]string{session.FloorLevel: "-ERR that is not a token", session.UnverifiedLevel: "-REVOKED"} {
+	for level, refusal := range map[int]string{session.UnverifiedLevel - 1: "-ERR that is not a token", session.UnverifiedLevel: "-REVOKED"} {
 		s, b := newService(1, Config{})
 		b.store.RaiseLevel(level)
 		s.UseTicketKeys([]byte("first"))

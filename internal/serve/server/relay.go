@@ -14,15 +14,12 @@ import (
 	"example.com/muster/internal/serve/loop"
 )
 
-// relayLevel is the feature level of the first build whose leaders take relayed reads.
-const relayLevel = 5
-
 // relays implements [frontend.Relays].
 type relays struct{ *server }
 
 func (s relays) Leader() string {
 	slot, _, r := s.voter.Leadership()
-	if r == nil || slot == s.cfg.Slot || !s.hears(slot) || r.Seats[slot].Voter.Level < relayLevel {
+	if r == nil || slot == s.cfg.Slot || !s.hears(slot) {
 		return ""
 	}
 	return s.gossip.Map().Route(s.cfg.Group).Members[slot]

@@ -17,8 +17,8 @@ func (s *Store) OwnershipIn(firstGroups, group int) *keyspace.Ownership {
 	return s.moves.ownership
 }
 
-// RedoLevel is the feature level whose founders accept an order to make a finished move again, and whose stores obey a [keyspace.Keep].
-const RedoLevel = 6
+// redoLevel is the feature level whose stores obey a [keyspace.Keep].
+const redoLevel = 6
 
 // Adopt gives the store the hash slots that its group's records show, as part of a founding whose log may have lost any of its moves.
 //
@@ -126,7 +126,7 @@ func (op *Op) checkAmend() error {
 
 func (op *Op) levelOfAmendment() int {
 	if a, err := op.amendment(); err == nil && a.Keep != nil {
-		return RedoLevel
+		return redoLevel
 	}
 	return 0
 }

@@ -15,7 +15,7 @@ func listAcrossARestore(t *testing.T) Result {
 	}
 	cursor := expectStatus(t, s, &Op{Kind: Scan, Fence: AnyAnchor, Limit: 1}, OK).Cursor
 	s = restored(t, s, exported(s)...)
-	s.RaiseLevel(FloorLevel) // as every founding does
+	s.RaiseLevel(CursorTagLevel)
 	return do(s, Op{Kind: Scan, Fence: AnyAnchor, Limit: 10, Cursor: cursor})
 }
 
@@ -36,7 +36,7 @@ func restoredAgain(t *testing.T, log *Store, witnessed, floor uint64) *Store {
 
 func TestNoRestoreHasTheTagOfTheOneBefore(t *testing.T) {
 	before := restored(t, New()) // as 939c3e24 leaves it
-	before.RaiseLevel(FloorLevel)
+	before.RaiseLevel(CursorTagLevel)
 	for floor := range uint64(10 * narrowTags) {
 		if s := restoredAgain(t, before, 0, 1+floor); s.cursorTag() == before.cursorTag() || s.cursorTag() == 0 {
 			t.Fatalf("with the floor %d, the tag is %d", 1+floor, s.cursorTag())

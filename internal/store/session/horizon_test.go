@@ -93,7 +93,7 @@ func TestAnIDIsTooLateFromTheInstantThatItsReplyIsForgotten(t *testing.T) {
 
 func TestTheEndOfAnUpgradeCoversEarlierIDsAndRefusesNoNewOne(t *testing.T) {
 	s, now := New(), someDay
-	s.RaiseLevel(FloorLevel)
+	s.RaiseLevel(DatedIDsLevel - 1)
 	var sent []*Op
 	for second := range 500 {
 		if second == 200 {

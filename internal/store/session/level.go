@@ -11,13 +11,14 @@ const (
 	FirstLevel = 1 // the first release, which does not state its level
 	// Level 2 added more string commands, transactions, versioned consumers, moves, restores, and secure reply IDs.
 	// Level 3 added hashes, lists, an ID on any write, and inherited aliases.
+	// Level 4 added recoveries that close a group to aliases. Level 5 added witnesses, dated IDs, events and searches.
 
 	// FloorLevel is that of the oldest build beside which this one runs. A leader raises its group to it unasked.
 	// Lower levels occur only in stored data, which stays readable.
-	FloorLevel = 4
+	FloorLevel = 6
 	// FloorRelease names that build to an operator.
-	FloorRelease = "939c3e24"
-	// SeventhLevel is that of every change of format since release edbca18c, which has level 6. Each such
+	FloorRelease = "edbca18c"
+	// SeventhLevel is that of every change of format since that release. Each such
 	// change has a constant of its own, defined as this one, which stays true when NewestLevel rises.
 	SeventhLevel = 7
 	// NewestLevel is where a new fleet begins. An upgraded group reaches it only by logging
@@ -45,7 +46,7 @@ func (op *Op) Level() int {
 	if op.Flags&Unverified != 0 {
 		level = max(level, UnverifiedLevel)
 	}
-	if op.Flags&Digested != 0 || len(op.Labels) > 0 && op.Labels.areBeyondFloorLevel() {
+	if op.Flags&Digested != 0 || len(op.Labels) > 0 && op.Labels.needSearchLevel() {
 		level = max(level, SearchLevel)
 	}
 	return level

@@ -197,14 +197,14 @@ func TestAPlainWriteThatReplacesTheExpiryCancelsOneAtAnInstant(t *testing.T) {
 	}
 }
 
-// A build of FloorLevel refuses an entry with more, and would then never catch up.
+// A build below SearchLevel refuses an entry with more, and would then never catch up.
 func TestAWriteWithManyLabelsWaitsForTheUpgrade(t *testing.T) {
 	write := Op{Kind: Update, Key: key(1)}
 	for n := 1; n <= MaxLabelChanges; n++ {
 		write.Labels = write.Labels.Append(Label{Kind: Untag, Name: key(n)})
 		atomic := Op{Kind: Atomic}
 		atomic.AddPart(&write)
-		if waits := n > 64; write.Level() > FloorLevel != waits || atomic.Level() > FloorLevel != waits {
+		if waits := n > 64; write.Level() >= SearchLevel != waits || atomic.Level() >= SearchLevel != waits {
 			t.Fatalf("%d labels need level %d, and %d in a transaction", n, write.Level(), atomic.Level())
 		}
 	}

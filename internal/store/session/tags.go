@@ -85,8 +85,8 @@ func (ls Labels) withinLimits() bool {
 	return true
 }
 
-// areBeyondFloorLevel reports whether a build of FloorLevel would refuse a write with these labels, or apply it differently.
-func (ls Labels) areBeyondFloorLevel() bool {
+// needSearchLevel reports whether a build below SearchLevel would refuse a write with these labels, or apply it differently.
+func (ls Labels) needSearchLevel() bool {
 	count := 0
 	for l := range ls.All() {
 		count++

@@ -28,7 +28,7 @@ func TestARestoreKeepsRepliesWithoutShowingTheirNumbers(t *testing.T) {
 			if bytes.Contains(piece, binary.LittleEndian.AppendUint64(nil, first.Fence)) {
 				t.Fatal("the backup shows a fence")
 			}
-			s.RaiseLevel(FloorLevel)
+			s.RaiseLevel(RecoveriesLevel)
 			s = restored(t, s, piece, piece)
 			if s.replies.len != 3 {
 				t.Fatalf("%d replies are restored", s.replies.len)

@@ -28,9 +28,6 @@ func (s *Store) ForgetRecords(seed uint64) {
 	s.RaiseLevel(WitnessLevel)
 }
 
-// DoubtLevel is the feature level whose founders can call DoubtRecords. Every witness can hold what that leaves.
-const DoubtLevel = 6
-
 // DoubtRecords is ForgetRecords, but leaves the records as evidence. See [witness.Table.InDoubt].
 func (s *Store) DoubtRecords(seed uint64) {
 	s.records = cmp.Or(s.records, new(witness.Table)).InDoubt(seed)

@@ -392,41 +392,6 @@ def run(program, fleet, **orders):
             print(line, end="")
     sys.exit(p.wait() if p.wait() in (0, 1) else 2)
 
-def in_mid_upgrade():
-    """Returns the data groups of a fleet of 939c3e24 whose voters all run this release, and which has no witnesses yet."""
-    old = RELEASES + "/muster-939c3e24"
-    for i in range(1, 7):
-        sh(f"ip addr add 10.9.0.{i} dev lo", check=True)
-    sh([old, "init", "--groups", "3", "--hosts", ",".join(f"10.9.0.{i}" for i in range(1, 6)), "--client-tls", "off", "--client-password", "off"], check=True)
-    f = Fleet.__new__(Fleet)
-    f.g = [[Voter("g", n, s, a) for s, a in enumerate(row)] for n, row in enumerate(tomllib.load(open("fleet/fleet.toml", "rb"))["voters"])]
-    f.all = sum(f.g, [])
-    for v in f.all: v.start(binary=old)
-    sh([old, "form"], check=True)
-    need(f.whole(40), "the old fleet did not form")
-    save(f.g[0], [f.tag(0) + "old"])
-    for step, binary in ("hold", old), ("waive", MUSTER):
-        muster("upgrade", "--files-only", step, check=True)
-        for host in sorted(set(hosts(f.all))):
-            for v in f.all:
-                if v.host == host:
-                    v.stop(signal.SIGTERM)
-                    v.start(binary=binary)
-            need(wait(lambda: all(v.status().get("role") in ("leader", "follower") for v in f.all), 40), "a restart failed")
-    need(f.whole(40), "the fleet does not serve in mid-upgrade")
-    return f
-
-def migrate(*args, **kw):
-    """Runs `muster migrate`, and starts the witnesses once it has added them."""
-    p = spawn([MUSTER, "migrate", *map(str, args), "--timeout", "30s"], "migrate.log", **kw)
-    rows = lambda: tomllib.load(open("fleet/fleet.toml", "rb")).get("witness_voters", [])
-    wait(lambda: p.poll() is not None or rows(), 60)
-    start(Voter("w", n, s, a) for n, row in enumerate(rows()) for s, a in enumerate(row))
-    p.wait(100)
-    out = open("migrate.log").read()
-    say("$ muster migrate", *args, f"-> {p.returncode}\n    " + out.replace("\n", "\n    "))
-    return p.returncode, out
-
 def blind(**voters_by_gid):
     """Processes that run under a group ID, as in g7=voters, cannot reach those voters. Call it after nft."""
     rules = [f"meta skgid {gid[1:]} ip daddr . tcp dport {{{','.join(f'{v.host} . {v.port + i}' for v in vs for i in range(3))}}} drop" for gid, vs in voters_by_gid.items()]

@@ -4,7 +4,7 @@
 from estate import *
 f = Estate(2, "--roll-call", "manual", binary=OLD)
 fill(Client(f), 400, 20000, 40); before = dump(Client(f), False); f.run("backup", "--to", "b", check=True)
-if not CONTROL: f.binary = MUSTER; assert f.roll(MUSTER)
+for f.binary in () if CONTROL else (LAST, MUSTER): assert f.roll(f.binary)
 ports = ",".join(f"{a.split(':')[0]} . {int(a.split(':')[1]) + 2}" for a in f.voters[1])
 sh("nft -f - <<X\ntable inet f {\n chain c {\n type filter hook input priority 0;\n ip daddr . tcp dport {%s} meta length > 9000 drop\n}\n}\nX" % ports, check=True)
 assert f.run("move", "--hash-slots", "0-8000", "--to", 1, "--timeout", "5s")[0]

@@ -1,7 +1,7 @@
 """A fleet on hosts in three zones, each with its own folder and installed binary, under `muster up`."""
 from data import *
 from load import Load, fill, total
-OLD = release("85a9e87a")
+OLD, LAST = release("85a9e87a"), release("edbca18c")
 ZONES = ["east", "west", "north"]
 zoned = lambda hosts: [f"{h}@{ZONES[(int(h.split('.')[-1]) % 10 - 1) % 3]}" for h in hosts]
 addrs = lambda *numbers: [f"10.9.0.{i}" for i in numbers]

@@ -10,7 +10,8 @@ def take_snapshots():
         pids = family(f.procs[h].pid)
         [os.kill(p, signal.SIGSTOP) for p in pids]; sh(f"cp -a --sparse=always {h}/fleet {h}/snapshot", check=True); [os.kill(p, signal.SIGCONT) for p in pids]
 save("old")
-f.binary = MUSTER; assert f.roll(MUSTER); f.run("upgrade", "--finish", check=True)
+for f.binary in LAST, MUSTER: assert f.roll(f.binary)
+f.run("upgrade", "--finish", check=True)
 if not CONTROL: take_snapshots()
 for h in addrs(11, 12, 13, 14, 15):
     f.run("host", "add", "--for-witnesses", zoned([h])[0], check=True); f.hosts.append(h); f.install(MUSTER, h); f.boot(h)

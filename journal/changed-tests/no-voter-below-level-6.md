@@ -1,0 +1,17 @@
+# No voter runs below feature level 6
+
+[The behaviour that these tests checked is gone](../one-release-back.md).
+
+**Deleted,** since each ran this build beside a voter of `939c3e24` or `85a9e87a`, which is now refused: the simulator's `midupgrade_test.go`, `AnEnrolmentWaitsForEveryVoter…`, `TheLastReleasesWordOfMarksClosesNoLink`,
+`BesideAnOlderVoterListingsWork…`, `NoGrowWritesAFileThatTheVotersCannotRead`, `NoRollbackIsOfferedWhileAGrow…`, the test of held pods, and in `test/upgrades` the tests of `hold`, `waive`, unmarked writes and mixed groups, with two open bugs.
+Seven mutants of those rules went too. `TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing` checks the refusal on both real releases.
+
+| test | change |
+|---|---|
+| `TestMixedBuildsServeUnderLoad`, `TestMixedBuildsSurviveAPowerCutAtEveryStep` | They mix with `edbca18c`, in the witnesses too. A power cut must now end with no `migrate`, and no voter is pinned to a level. A finished fleet now looks like a new one, so its status must lack "rollback open", where it had to say "rollback closed" |
+| those in `test/upgrades/midway_test.go`, and two in `stopped_test.go` | The real `edbca18c` brings the fleet to mid-upgrade. This build then takes over, and the assertions are the same |
+| the upgrade that is killed at each step | It became one upgrade from `edbca18c` under load, which is killed and rolled back, and one migration that is killed at each step |
+| `TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished` | The fleet is migrated, where it was upgraded in service |
+| the two tests of a witness without a pass | The pass is stripped from the founder's snapshot, where the voters offered level 5 |
+| `TestPodsRestartWhileAGrowHasYetToFormItsWitness` | The grow is no longer refused until the voters' levels have been checked |
+| the Kubernetes test of an older fleet | It became a migration of `939c3e24`, and an upgrade from `edbca18c` with a rollback |
