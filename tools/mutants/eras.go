@@ -44,6 +44,9 @@ var eraMutants = []mutant{
 	{"eras: a parcel is sent on an old receipt", "TestASourceThatGetsNoReceiptSendsNoParcel", []edit{
 		{"serve/courier/courier.go", "case !d.current &&", "case false &&"},
 	}},
+	{"eras: a member's message is no notice of its promise", "TestPromisersThatMissedTheNoticesOfTwoMembersStillTakeTheFounding", []edit{
+		{"protocol/voter/promiser.go", "m.Sender.Era == p.term && ", "false && "},
+	}},
 	{"disks: a live log is never reread", "TestDamageToEachRunningVotersLogInTurnLosesNothing", []edit{
 		{"protocol/voter/member.go", "m.writer.scrub()", ""},
 	}},

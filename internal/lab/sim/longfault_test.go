@@ -61,6 +61,20 @@ func TestARollCallGoesOnAsSoonAsItsMessagesGetThrough(t *testing.T) {
 	}
 }
 
+// Two take the founding, and so stop repeating their notices, which the other three have yet to hear.
+func TestPromisersThatMissedTheNoticesOfTwoMembersStillTakeTheFounding(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		onlyCoordinator(w, e.Slot)
+		restart(&a, &b, &c, &d, &e)
+		notices := w.Catch(func(p Packet) bool { return is[message.PromiseNotice](p) && p.To != a && p.To != b })
+		w.Await("two are members", func() bool { return a.Status().Era != 0 && b.Status().Era != 0 })
+		notices.Lift()
+		promptly(w, "there is a leader", someoneLeads(w))
+		w.Require("it is of that founding", w.Count("roll call: era founded") == 2) // the first was the group's forming
+	})
+}
+
 // The founder has no address or name that leads to it, and promises last. The others' notices went astray every time.
 func TestAFounderThatOthersCannotDialHearsOfTheirPromises(t *testing.T) {
 	scenario(t, func(w *World) {
