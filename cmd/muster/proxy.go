@@ -34,6 +34,10 @@ type proxyCmd struct {
 
 	Priority client.Priority `placeholder:"emergency|existing|new" help:"That of the programs' commands in an overload, unless they send CLIENT PRIORITY."`
 
+	// Unordered lets a pipeline's commands on different hash slots run side by side, which is many times faster for a long one. It is off because
+	// a reader can then see a later write without an earlier. Turn it on if the programs' keys are independent. See journal/bugs/the-proxy-reorders-a-pipeline.md.
+	Unordered bool `help:"Let a connection's pipelined commands on different keys take effect in any order, which is faster."`
+
 	// With "json", a collector can read the log's fields. It is off because people read text more easily. Choose it if
 	// logs are collected. See journal/health.md.
 	LogFormat string `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log."`
@@ -108,7 +112,7 @@ func (c *proxyCmd) config() (config proxy.Config, err error) {
 	case c.MaxBuffersMiB < leastBuffersMiB || c.MaxBuffersMiB > 1<<20:
 		return config, fmt.Errorf("--max-buffers-mib must be from %d to %d", leastBuffersMiB, 1<<20)
 	}
-	config = proxy.Config{Timeout: c.Timeout, MaxClients: c.MaxClients, MaxBuffers: c.MaxBuffersMiB << 20, Priority: c.Priority}
+	config = proxy.Config{Timeout: c.Timeout, MaxClients: c.MaxClients, MaxBuffers: c.MaxBuffersMiB << 20, Priority: c.Priority, Unordered: c.Unordered}
 	config.Log = newLogger(c.LogFormat, slog.LevelInfo)
 	config.Databases, err = proxy.ParseDatabases(c.DB)
 	if err != nil {

@@ -16,6 +16,15 @@ var clientMutants = []mutant{
 	{"a write behind a listing is never seen", "serve/proxy.TestAPipelineThatWritesIsAnsweredWithinTheTimeout", []edit{
 		{"serve/proxy/pipeline.go", "s.cancel()", ""},
 	}},
+	{"the proxy reorders a pipeline", "serve/proxy.TestAConnectionsCommandsTakeEffectInTheOrderSent", []edit{
+		{"serve/proxy/sequence.go", "if q.unordered {", "if true {"},
+	}},
+	{"the proxy applies a write behind one that failed", "serve/proxy.TestNoWriteOfAPipelineIsAppliedWithoutAnEarlierOne", []edit{
+		{"serve/proxy/forward.go", "c.noteFailure(err)", ""},
+	}},
+	{"the proxy lets a queue take a healthy group's room", "serve/proxy.TestCommandsBehindAGroupThatIsDownLeaveRoomForOtherConnections", []edit{
+		{"serve/proxy/sequence.go", "if last == nil ||", "if true ||"},
+	}},
 	{"the proxy does not read ahead", "serve/proxy.TestAProgramThatHasHungUpGivesUpItsPlace", []edit{
 		{"serve/proxy/intake.go", "if in.readerHere || in.readingAhead || in.ended ||", "if true ||"},
 	}},

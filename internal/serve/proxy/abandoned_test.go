@@ -118,7 +118,7 @@ func TestAReadOfOneHashSlotWaitsOnlyForItsOwnOrphans(t *testing.T) {
 		{"SET {up}1 v", "SESSION.COUNT x 0 PREFIX {up}", "SESSION.COUNT {up} 0 PREFIX {up}", "*2 $1 0 :1"},
 	} {
 		t.Run(c.read, func(t *testing.T) {
-			play(t, Config{}, func(s *stage) {
+			play(t, Config{Unordered: true}, func(s *stage) {
 				gone, p := s.connect(), s.connect()
 				gone.send("SET down v", c.write)
 				gone.hangUp()

@@ -79,6 +79,7 @@ func (c *conn) allotTime(r *request) time.Time {
 // its time ran out at a group that is just coming back, its outcome would be unknown, and the connection lost.
 func (c *conn) holdBack(r *request) {
 	perform := r.perform
+	r.heldBack = true
 	r.perform = func(ctx context.Context) []byte {
 		silent := slices.ContainsFunc(r.routes, func(key []byte) bool {
 			_, err := c.probe(ctx, key)

@@ -19,7 +19,7 @@ func TestAHealthyGroupIsServedBehindCommandsThatTimedOut(t *testing.T) {
 		"reads of two groups": slices.Repeat([]string{"MGET down {up}other"}, window),
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, Config{}, func(s *stage) {
+			play(t, Config{Unordered: true}, func(s *stage) {
 				p := s.connect()
 				p.send(append(stuck, "GET up", "INCR down", "INCR up", "MULTI", "INCR down", "EXEC")...)
 				time.Sleep(DefaultTimeout)
@@ -38,7 +38,7 @@ func TestAHealthyGroupIsServedBehindCommandsThatTimedOut(t *testing.T) {
 }
 
 func TestACommandThatWasReadAheadHasATimeoutFromItsArrival(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		p := s.connect()
 		p.send(slices.Repeat([]string{"INCR down"}, window+1)...)
 		time.Sleep(DefaultTimeout / 2)

@@ -82,7 +82,7 @@ func TestWatchIsRefusedAndSoIsTheTransactionThatReliesOnIt(t *testing.T) {
 }
 
 func TestSelectChoosesThePrefixOfEveryKey(t *testing.T) {
-	play(t, Config{Databases: Databases{1: "one:", 2: "two:"}}, func(s *stage) {
+	play(t, Config{Unordered: true, Databases: Databases{1: "one:", 2: "two:"}}, func(s *stage) {
 		p := s.connect()
 		p.send("GET a", "KEYS *", "SELECT 1", "SET a a", "SELECT 3", "MSET {b}1 v {b}2 w", "SELECT 2", "DEL {c}1 {c}2")
 		s.expectCalls("once SET one:a a", "once MSET one:{b}1 v one:{b}2 w", "once DEL two:{c}1 two:{c}2")
@@ -128,7 +128,7 @@ func TestPrefixesHaveNoBracesAndNoneBeginsAnother(t *testing.T) {
 }
 
 func TestVersion3OfTheProtocolHasItsOwnNulls(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		p := s.connect()
 		p.send("GET a", "HELLO 3", "GET b", "MGET c {c}x", "HELLO 4")
 		s.answer("GET b", "$-1")
@@ -230,7 +230,7 @@ func TestASocketIsPrivateAndReplacesOnlyADeadOne(t *testing.T) {
 }
 
 func TestMetricsCountWhatAProgramMayNeverRead(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		s.connect().send("SET a 1", "SET b 1", "EVAL x 0", "SET c 1")
 		s.answer("once SET a 1", "-OOM")
 		s.fail("once SET b 1", client.ErrUnavailable)

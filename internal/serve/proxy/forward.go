@@ -146,6 +146,7 @@ func (c *conn) conclude(reply []byte, err error) []byte {
 	}
 	// The first word is not TRYAGAIN or CLUSTERDOWN. On those a library may resend
 	// its whole pipeline, in which other commands have been applied.
+	c.noteFailure(err)
 	s.metrics.unavailable.Inc()
 	s.warn("a command was not applied", "client", c.socket.RemoteAddr(), "error", err)
 	return failure("ERR not applied: " + err.Error())

@@ -185,6 +185,9 @@ func (c *conn) client(args [][]byte) []byte {
 		}
 		c.name = string(args[1])
 		return ok
+	case len(args) == 1 && is(args[0], "UNORDERED"):
+		c.sequence.unordered = true
+		return ok
 	case len(args) == 2 && is(args[0], "PRIORITY"):
 		if err := c.priority.UnmarshalText(args[1]); err != nil {
 			return failure("ERR " + err.Error())

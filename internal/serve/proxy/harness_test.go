@@ -60,7 +60,7 @@ func play(t *testing.T, cfg Config, test func(*stage)) {
 		defer func() {
 			s.shutDown()
 			time.Sleep(time.Hour)
-			if held := s.server.buffered.Load(); held != 0 || !s.server.work.TryAcquire(maxWork) {
+			if held := s.server.buffered.Load(); held != 0 || !s.server.work.TryAcquire(maxWork) || !s.server.shares.queued.TryAcquire(queuedWork) {
 				t.Errorf("at the end %d bytes are buffered, or work is in progress", held)
 			}
 		}()
@@ -177,7 +177,7 @@ func (s *stage) expectCalls(want ...string) {
 	}
 	slices.Sort(got)
 	if slices.Sort(want); !slices.Equal(got, want) {
-		s.Fatalf("the fleet has the calls %q, want %q", got, want)
+		s.Fatalf("[call] the fleet has the calls %q, want %q", got, want)
 	}
 }
 

@@ -24,7 +24,7 @@ func (s *stage) answerAtOnce() *atomic.Int64 {
 }
 
 func TestAConnectionHasOnlyAWindowOfCommandsInProgress(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		var commands []string
 		for i := range 2 * window {
 			commands = append(commands, fmt.Sprint("GET ", i))

@@ -13,7 +13,7 @@ import (
 // The keys a, b and c have three hash slots.
 
 func TestOneCommandIsInFlightForEachConnectionAndHashSlot(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		p, other := s.connect(), s.connect()
 		p.send("SET a 1", "get {a}x", "SET b 2", "GET a")
 		other.send("INCR a")
@@ -26,7 +26,7 @@ func TestOneCommandIsInFlightForEachConnectionAndHashSlot(t *testing.T) {
 }
 
 func TestRepliesComeInTheOrderOfTheCommands(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		p := s.connect()
 		p.send("GET a", "PING", "NONSENSE", "GET b")
 		s.answer("GET b", "$1 b")
@@ -37,7 +37,7 @@ func TestRepliesComeInTheOrderOfTheCommands(t *testing.T) {
 }
 
 func TestACommandOnSeveralHashSlotsKeepsItsPlaceInEach(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		s.connect().send("SET a 1", "DEL a b", "SET b 2", "SET a 3")
 		s.expectCalls("once SET a 1", "once DEL b")
 		s.answer("once SET a 1", "+OK")
@@ -63,7 +63,7 @@ func TestTheCommandsReceivedAreFinishedIfTheProgramHangsUp(t *testing.T) {
 }
 
 func TestAProgramThatConnectsAgainDoesNotOvertakeItsOwnCommands(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		for _, value := range []string{"first", "second"} {
 			p := s.connect()
 			p.send("SET a " + value)
@@ -85,7 +85,7 @@ func TestAnOutcomeThatCannotBeToldClosesTheConnectionAndDiscardsWhatIsQueued(t *
 		"applied, with reply lost": func(s *stage) { s.answer("once GETDEL a", "-APPLIED") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, Config{}, func(s *stage) {
+			play(t, Config{Unordered: true}, func(s *stage) {
 				p, other := s.connect(), s.connect()
 				p.send("GET b", "GETDEL a", "SET a 2", "PING")
 				end(s)
@@ -103,7 +103,7 @@ func TestAnOutcomeThatCannotBeToldClosesTheConnectionAndDiscardsWhatIsQueued(t *
 
 // go-redis resends a whole pipeline if its first reply is TRYAGAIN or CLUSTERDOWN.
 func TestACommandThatWasNotAppliedGetsAnErrorThatNoLibraryRepeats(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		p := s.connect()
 		p.send("INCR a", "INCR a")
 		s.fail("once INCR a", client.ErrUnavailable)
@@ -187,7 +187,7 @@ func TestNoReplyOvertakesTheNewsOfALoss(t *testing.T) {
 }
 
 func TestALossThatAClosedConnectionFindsClosesTheOthers(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		p, idle := s.connect(), s.connect()
 		p.send("MGET a c", "INCR b")
 		s.fail("once INCR b", client.ErrUnknown)
@@ -225,7 +225,7 @@ func TestAShutdownDoesNotWaitForEverForAProgramToRead(t *testing.T) {
 }
 
 func TestACommandHasThePriorityThatItsConnectionHadWhenItWasSent(t *testing.T) {
-	play(t, Config{Priority: client.PriorityNew}, func(s *stage) {
+	play(t, Config{Unordered: true, Priority: client.PriorityNew}, func(s *stage) {
 		p := s.connect()
 		p.send("CLIENT PRIORITY urgent", "SET a 1", "CLIENT PRIORITY EMERGENCY", "GET b")
 		p.expect("-ERR a priority must be...")

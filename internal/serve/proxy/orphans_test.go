@@ -5,7 +5,7 @@ import (
 )
 
 func TestOnlyTheWritesOfAProgramThatHasHungUpHoldUpOthers(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		gone := s.connect()
 		gone.send("GET a", "SET b old", "GET b")
 		gone.hangUp()

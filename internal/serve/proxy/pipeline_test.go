@@ -92,7 +92,7 @@ func TestAReadThatArrivesLongAfterItsPipelinesWriteHasATimeout(t *testing.T) {
 }
 
 func TestAWriteBehindRepliesThatWaitForAReadIsAnsweredWithinTheTimeout(t *testing.T) {
-	play(t, Config{MaxBuffers: 1 << 20}, func(s *stage) {
+	play(t, Config{Unordered: true, MaxBuffers: 1 << 20}, func(s *stage) {
 		p := s.connect()
 		p.send("GET down", "GET large")
 		s.answer("GET large", "$300000 "+strings.Repeat("v", 300000))

@@ -50,7 +50,7 @@ func TestAReadWaitsForRoom(t *testing.T) {
 }
 
 func TestAReadFailsOnlyToLetTheReplyOfAWriteLeaveInTime(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		p := s.connect()
 		p.send("GET down", "INCR up")
 		s.answer("once INCR up", ":1")

@@ -10,11 +10,12 @@ import (
 
 // The commands of a group that is down hold their part of maxWork while they wait. So that they leave room for
 // the other groups' commands, no group may take more than groupWork, nor all those that are late more than lateWork.
-const groupWork, lateWork = maxWork / 2, maxWork / 4
+// Those that wait behind another group's may take queuedWork: see sequence.go.
+const groupWork, lateWork, queuedWork = maxWork / 2, maxWork / 4, maxWork / 4
 
 type shares struct {
-	groups sync.Map // a *bound for each number
-	late   *bound
+	groups       sync.Map // a *bound for each number
+	late, queued *bound
 }
 
 func (s *shares) of(group int) *bound {

@@ -1,0 +1,110 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+)
+
+// One Redis server runs a connection's commands in the order sent, whatever their keys. So unless the connection is
+// unordered, each job waits for the one before it. Reads do too, or a program that asks for a flag and then for its
+// data could get the data from before the flag.
+
+// A sequence is what an ordered connection keeps beside its jobs.
+type sequence struct {
+	// failedAt is when the fleet last failed to perform a command.
+	failedAt atomic.Pointer[time.Time]
+
+	// Only the reader uses the rest.
+	unordered bool
+	// group is that of all the jobs in progress, or severalGroups.
+	group int
+}
+
+const severalGroups = -1
+
+var errBehindFailure = errors.New("an earlier command of its pipeline was not")
+
+// groupOf returns the one group that a request goes to, or severalGroups.
+func (c *conn) groupOf(r *request) int {
+	if len(r.hashSlots) > 1 {
+		return severalGroups
+	}
+	group, _ := c.server.cfg.Fleet.GroupOf(r.hashSlots[0])
+	return group
+}
+
+// joinSequence is called before a request takes its room. One that waits behind another group's would keep its own group's room through
+// that one's outage. So all such requests may have only queuedWork, and beyond that the reader waits for the earlier jobs.
+func (c *conn) joinSequence(r *request) {
+	q := &c.sequence
+	if q.unordered {
+		return
+	}
+	r.ordered, r.arrived = true, c.in.arrived
+	group, last := c.groupOf(r), c.jobs.lastInSequence()
+	if last == nil || group == q.group && group != severalGroups {
+		q.group = group
+		return
+	}
+	if c.server.shares.queued.TryAcquire(r.cost()) {
+		q.group, r.queued = severalGroups, true
+		return
+	}
+	c.holdUpReader(func() { <-last.ended })
+	q.group = group
+}
+
+func (c *conn) leaveQueue(r *request) {
+	if r.queued {
+		r.queued = false
+		c.server.shares.queued.Release(r.cost())
+	}
+}
+
+// takeTurn is called for each of a job's requests once the job before has ended, if it had one.
+func (c *conn) takeTurn(r *request, before *job) {
+	c.leaveQueue(r)
+	if !r.ordered {
+		return
+	}
+	deadline, has := r.ctx.Deadline()
+	left := time.Until(deadline)
+	switch failedAt := c.sequence.failedAt.Load(); {
+	case r.writes && failedAt != nil && !r.arrived.After(*failedAt):
+		// Its program had not seen that error, which one Redis never gives.
+		r.perform = func(context.Context) []byte { return c.conclude(nil, errBehindFailure) }
+	case before == nil || !has || r.heldBack || left > c.server.cfg.Timeout/2:
+	case !before.timedOut:
+		c.renew(r, deadline)
+	case r.writes && left < c.server.moment()/2:
+		r.done() // a write that was sent with so little left would have no known outcome
+	}
+}
+
+// renew gives a whole timeout to a request that has spent its own behind jobs which were answered. It is still overdue as before.
+func (c *conn) renew(r *request, deadline time.Time) {
+	parent := c.wanted
+	if r.writes {
+		parent = c.owed
+	}
+	if r.due.IsZero() {
+		r.due = deadline
+	}
+	r.done()
+	r.ctx, r.done = context.WithTimeout(parent, c.server.cfg.Timeout)
+}
+
+// noteFailure keeps the writes that the connection has received from being applied without a command before them.
+func (c *conn) noteFailure(err error) {
+	if err != errBehindFailure {
+		c.sequence.failedAt.Store(new(time.Now()))
+	}
+}
+
+func (js *jobs) lastInSequence() *job {
+	js.mu.Lock()
+	defer js.mu.Unlock()
+	return js.last
+}

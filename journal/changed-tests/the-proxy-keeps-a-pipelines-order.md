@@ -1,0 +1,6 @@
+# The proxy keeps a pipeline's order
+
+Eighteen tests of package `proxy` required that commands on different hash slots run side by side, or that a write be sent after an earlier one had failed. That was [the bug](../bugs/the-proxy-reorders-a-pipeline.md), and is now what `--unordered` does.
+They set `Config.Unordered`, and are otherwise unchanged. The package's other tests run with the new default, and `sequence_test.go` has its own rules.
+
+A second reader has yet to check this.
