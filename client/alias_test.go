@@ -143,7 +143,7 @@ func TestAnAliasWithItsKeysHashTagNeedsNoStepBeforeTheWrite(t *testing.T) {
 	if _, _, err := s.Put(ctx, name("third"), nil, client.LookupTag("supi", subscriber)); err != nil {
 		t.Fatal(err)
 	}
-	if found := must(s.Find(ctx, client.Filter{Where: client.ByLookup("supi", subscriber)}, 2)); len(found) != 1 {
+	if found := must(s.Find(ctx, client.Filter{Where: client.ByLookupOnly("supi", subscriber)}, 2)); len(found) != 1 {
 		t.Errorf("the lookup found %v", found)
 	}
 }

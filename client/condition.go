@@ -33,9 +33,12 @@ func AtMost(name, value string) Condition { return condition("LE", name, value) 
 // KeyIs holds for the session with this key.
 func KeyIs(key string) Condition { return condition("KEY", key) }
 
-// ByLookup is [Equal] for a tag that every writer gives with [LookupTag]. It lets [Client.Find], [Store.Find] and
-// [Client.Count] ask only the groups that have such a session, so they may miss one that got the value with [Tag].
-func ByLookup(name, value string) Condition {
+// ByLookup is [Equal]. It finds the value whether it was given with [LookupTag] or with [Tag], and so asks every group.
+func ByLookup(name, value string) Condition { return Equal(name, value) }
+
+// ByLookupOnly is [Equal] for a tag that every writer gives with [LookupTag]. It lets [Client.Find], [Store.Find] and
+// [Client.Count] ask only the groups that have such a session, so they may leave out one that got the value with [Tag].
+func ByLookupOnly(name, value string) Condition {
 	return Condition{Equal(name, value).words, &lookup{name, value}}
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"example.com/muster/internal/store/filter"
@@ -23,7 +22,7 @@ const (
 )
 
 // Find returns the sessions that pass a filter, in order of key, or any limit of them if that is above zero.
-// It asks the groups side by side, unless a {hash tag} in the prefix, or [ByLookup], tells it which to ask.
+// It asks the groups side by side, unless a {hash tag} in the prefix, or [ByLookupOnly], tells it which to ask.
 //
 // It finds every session that passes throughout the call, and only those that pass at some instant of it.
 // It is no snapshot. If a group that it needs does not answer, it returns an error and no sessions.
@@ -93,7 +92,7 @@ func (c *Client) findInGroups(ctx context.Context, filter Filter, limit int, opt
 	return slices.Collect(maps.Values(found)), err
 }
 
-// errNoLookup means that a filter has no lookup, or one whose value is too common.
+// errNoLookup means that a filter has no lookup, or one that its group refuses, as when the value is too common.
 var errNoLookup = errors.New("every group must be asked")
 
 // findByLookup reads each session that has reserved the filter's lookup, and applies the filter to it.
@@ -137,8 +136,8 @@ func (c *Client) findByLookup(ctx context.Context, f Filter, withValues bool) (f
 }
 
 func (c *Client) keysOf(ctx context.Context, l *lookup, prefix string) (keys []string, _ error) {
-	reply, err := c.do(ctx, harmless, "LOOKUP.KEYS", l.value, l.name, "PREFIX", prefix)
-	if errors.Is(err, ErrRejected) && strings.Contains(err.Error(), "ERR COMMON ") {
+	reply, err := c.do(ctx, harmless, "LOOKUP.KEYS", l.value, l.name, "PREFIX", prefix, "ONLY")
+	if errors.Is(err, ErrRejected) && !errors.Is(err, ErrNotPermitted) {
 		return nil, errNoLookup
 	}
 	for f := fieldsOf(reply, &err); f.more(); {

@@ -66,7 +66,7 @@ func searchesMissNothing(t *testing.T, f *stormy) {
 			since[i] = roamers[i].saved.Load()
 		}
 		filter := []client.Filter{
-			{Where: client.ByLookup("cell", cell)},
+			{Where: client.ByLookupOnly("cell", cell)},
 			{Where: client.And(client.AtLeast("cell", cell), client.AtMost("cell", cell))},
 			{Prefix: "ue:{3}", Tags: map[string]string{"cell": cell}},
 		}[rand.N(3)]
@@ -141,7 +141,7 @@ func putsAndPatchesCountOnce(t *testing.T, f *stormy) {
 		return err
 	}
 	f.storm(put, put, put, patch, patch)
-	found := must(counters.Find(ctx, client.Filter{Where: client.ByLookup("half", fmt.Sprint(puts.Load()/2))}, 0))
+	found := must(counters.Find(ctx, client.Filter{Where: client.ByLookupOnly("half", fmt.Sprint(puts.Load()/2))}, 0))
 	if len(found) != 1 || found[0].Value != puts.Load() {
 		t.Errorf("after %d puts, the lookup finds %v", puts.Load(), found)
 	}

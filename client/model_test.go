@@ -219,7 +219,7 @@ func (m *model) condition(depth int) (client.Condition, func(*record) bool) {
 	supi, cell := m.supi(), pick(m, cellNames...)
 	switch m.random.IntN(3 + 2*depth) {
 	case 0:
-		return client.ByLookup("supi", supi), has("supi", func(v string) bool { return v == supi })
+		return client.ByLookupOnly("supi", supi), has("supi", func(v string) bool { return v == supi })
 	case 1:
 		return client.Equal("cell", cell), has("cell", func(v string) bool { return v == cell })
 	case 2:

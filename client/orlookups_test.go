@@ -14,7 +14,7 @@ func TestAnOrOfLookupsFindsASessionThatPassesBetweenThem(t *testing.T) {
 	empty := func(func() error) error { return wholeReply("*0\r\n") }
 	sessions := scripted(t, &script{command: "lookup.keys", mishaps: []mishap{empty}, endless: true})
 	must(sessions.Create(t.Context(), key, "amf", nil, client.LookupTag(name, "old")))
-	either := client.Filter{Where: client.Or(client.ByLookup(name, "old"), client.ByLookup(name, "new"))}
+	either := client.Filter{Where: client.Or(client.ByLookupOnly(name, "old"), client.ByLookupOnly(name, "new"))}
 	if found, err := sessions.Find(t.Context(), either, 0); len(found) != 1 {
 		t.Errorf("it found %v: %v", found, err)
 	}

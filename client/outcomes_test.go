@@ -59,7 +59,7 @@ func TestASearchByLookupThatFindsASessionReportsTheLossOfAnother(t *testing.T) {
 	c, supi := (&stage{script: &script{}}).connect(t, client.Options{}), unique(inGroup0)
 	must(client.Bytes(c).Create(t.Context(), unique(inGroup0), "smf", nil, client.LookupTag("supi", supi)))
 	c.FindLoss(inGroup1)
-	if found, err := c.Find(t.Context(), client.Filter{Where: client.ByLookup("supi", supi)}, 0); !errors.Is(err, client.ErrLost) {
+	if found, err := c.Find(t.Context(), client.Filter{Where: client.ByLookupOnly("supi", supi)}, 0); !errors.Is(err, client.ErrLost) {
 		t.Errorf("got %v, %v", found, err)
 	}
 }

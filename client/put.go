@@ -163,7 +163,7 @@ func Tags(name string, values ...string) Option {
 func AddTag(name, value string) Option { return option("ADDTAG", name, value) }
 
 // LookupTag is [AddTag] for a value that few sessions share, such as a subscriber's number. For as long as the session keeps
-// the value, [ByLookup] finds it without asking every group. It costs a write what an [Alias] does. A Put costs no more if the
+// the value, [ByLookupOnly] finds it without asking every group. It costs a write what an [Alias] does. A Put costs no more if the
 // session has all its lookups, and otherwise two more round trips. A user's prefixes must cover the name, which must have no {.
 func LookupTag(name, value string) Option {
 	return func(w *write) { w.addAlias(reservation{isLookup: true, lookup: lookup{name, value}}) }

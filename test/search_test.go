@@ -55,12 +55,12 @@ func TestLookupsAndTagsAreRestoredAndUnusedLookupsAreSwept(t *testing.T) {
 	s.restore(folder)
 
 	c = rigtest.Dial(t, client.Options{Addrs: s.Config.Voters[0]})
-	expectFound(t, c, client.ByLookup("supi", "7"), "{a}1 {b}2")
-	expectFound(t, c, client.ByLookup("supi", "8"), "")
+	expectFound(t, c, client.ByLookupOnly("supi", "7"), "{a}1 {b}2")
+	expectFound(t, c, client.ByLookupOnly("supi", "8"), "")
 	expectFound(t, c, client.Equal("slice", "99"), "{a}1")
 	put(t, c, "{a}1")
 	s.Await("the unused lookup is swept", func() error {
-		return rig.Says(fmt.Sprint(s.do("LOOKUP.KEYS", "7", "supi").Val()), "[{b}2]")
+		return rig.Says(fmt.Sprint(s.do("LOOKUP.KEYS", "7", "supi", "ONLY").Val()), "[{b}2]")
 	})
 }
 
@@ -72,13 +72,13 @@ func TestALossyRecoverRepairsLookups(t *testing.T) {
 	put(t, p.dial(), "{a}live", client.LookupTag("supi", "b"))
 	raw := p.dial().Raw()
 	p.Await("the unused lookup is swept", func() error {
-		reply, _ := raw.Read(t.Context(), [][]byte{[]byte("LOOKUP.KEYS"), []byte("a"), []byte("supi")})
+		reply, _ := raw.Read(t.Context(), [][]byte{[]byte("LOOKUP.KEYS"), []byte("a"), []byte("supi"), []byte("ONLY")})
 		return rig.Says(string(reply), "*0\r\n")
 	})
 	p.goBack(backups)
 	p.recover()
-	expectFound(t, p.dial(), client.ByLookup("supi", "a"), "{b}back")
-	expectFound(t, p.dial(), client.ByLookup("supi", "b"), "{a}live")
+	expectFound(t, p.dial(), client.ByLookupOnly("supi", "a"), "{b}back")
+	expectFound(t, p.dial(), client.ByLookupOnly("supi", "b"), "{a}live")
 }
 
 func TestASearchNeedsJustItsOwnGroupsAndFailsWithoutOne(t *testing.T) {
@@ -90,7 +90,7 @@ func TestASearchNeedsJustItsOwnGroupsAndFailsWithoutOne(t *testing.T) {
 		put(t, c, fmt.Sprint("ue:", i), client.IfAbsent(), client.LookupTag("amf", "b"))
 	}
 	put(t, c, "{b}1", client.LookupTag("supi", "b"))
-	byAMF := client.Filter{Where: client.ByLookup("amf", "b")}
+	byAMF := client.Filter{Where: client.ByLookupOnly("amf", "b")}
 	if n, err := c.Count(t.Context(), byAMF); n != common {
 		t.Errorf("a common value counts %d sessions, with the error %v", n, err)
 	}
@@ -98,8 +98,15 @@ func TestASearchNeedsJustItsOwnGroupsAndFailsWithoutOne(t *testing.T) {
 		t.Errorf("a search for 5 finds %d, with the error %v", len(found), err)
 	}
 
+	put(t, c, "{b}lookup", client.LookupTag("gpsi", "b"))
+	put(t, c, "{a}plain", client.Tag("gpsi", "b"))
+	expectFound(t, c, client.ByLookup("gpsi", "b"), "{a}plain {b}lookup")
+	if _, err := client.Bytes(c).Remove(t.Context(), "{b}lookup"); err != nil {
+		t.Fatal(err)
+	}
+
 	rig.Kill(s.voters[1]...)
-	expectFound(t, c, client.And(client.NotEqual("amf", "b"), client.ByLookup("supi", "b")), "{b}1")
+	expectFound(t, c, client.And(client.NotEqual("amf", "b"), client.ByLookupOnly("supi", "b")), "{b}1")
 	if n, err := c.Count(t.Context(), client.Filter{Prefix: "{b}"}); n != 1 {
 		t.Errorf("a hash tag counts %d sessions, with the error %v", n, err)
 	}
@@ -194,9 +201,13 @@ func TestAStockClientSearchesThroughTheProxy(t *testing.T) {
 	do("SESSION.REMOVE {a}2")
 	expect(do("SESSION.COUNT - 0"), "[0 2]")
 	expect(do("SESSION.COUNT - 0 PREFIX {a}"), "[0 1]")
+	do("SESSION.PATCH {b}3 0 TAG supi 7")
+	expect(do("LOOKUP.KEYS 7 supi"), "[{b}3 {a}1]")
+	expect(do("LOOKUP.KEYS 7 supi PREFIX {b}"), "[{b}3]")
+	expect(do("LOOKUP.KEYS 7 supi ONLY"), "[{a}1]")
 
 	// A cluster client routes the same commands by itself.
 	must(t, s.do("SESSION.PUT", "amf:{a}4", "four", "LOOKUP", "supi", "b", s.do("LOOKUP.RESERVE", "b", "supi", "amf:{a}4").Val()).Err())
-	expect(s.do("LOOKUP.KEYS", "b", "supi").Val(), "[amf:{a}4]")
+	expect(s.do("LOOKUP.KEYS", "b", "supi", "ONLY").Val(), "[amf:{a}4]")
 	expect(s.do("SESSION.COUNT", "amf:{a}", 0, "PREFIX", "amf:{a}").Val(), "[0 2]")
 }

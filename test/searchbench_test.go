@@ -66,7 +66,7 @@ func BenchmarkSearch(b *testing.B) {
 				})
 			}
 			run("hash tag", func(i int) client.Filter { return client.Filter{Prefix: "{" + supi(i) + "}"} })
-			run("lookup", func(i int) client.Filter { return client.Filter{Where: client.ByLookup("gpsi", fmt.Sprint(i/2))} })
+			run("lookup", func(i int) client.Filter { return client.Filter{Where: client.ByLookupOnly("gpsi", fmt.Sprint(i/2))} })
 			run("equal", func(i int) client.Filter { return client.Filter{Where: client.Equal("supi", supi(i))} })
 			run("range", func(i int) client.Filter {
 				return client.Filter{Where: client.And(client.AtLeast("seen", seen(i)), client.Less("seen", seen(i+2)))}

@@ -1,6 +1,6 @@
-# A lookup misses a value that was given as a plain tag
+# A lookup missed a value that was given as a plain tag
 
-**Found by** a reviewer (a model), by reading. It is still open.
+**Found by** a reviewer (a model), by reading.
 
 **How it showed.** One writer gave a value with `LOOKUP` and another with `TAG`, and `ByLookup` found one session of the two.
 
@@ -11,6 +11,18 @@
 - A leader refused `TAG` for a name that it had seen in a lookup. That stopped the test's case. With the two writes in the other order, the lookup still gave one session of two. Nor could it cover a group that has yet to see the name.
 - `ByLookup` asked every group. Nudsf's tests of lookups passed with that, but it is `Equal` under another name. It takes away the two reads that a lookup promises, and every Nudsf notice would wait for every group. `LOOKUP.KEYS` would stay wrong.
 
-**What a fix needs.** The value's group is the same whether or not another group took a plain tag. So a fix that asks one group must declare the lookups' names to all groups before their first use, and convert the sessions that exist. That would refuse every released program's lookups until an operator had declared them. Nudsf does declare its own, and is not affected.
+**Why one group cannot know.** The value's group is the same whether or not another group took a plain tag. So either the reader asks every group, or the writers are bound.
 
-**Test.** `TestOpenBugALookupMissesAValueThatWasGivenAsATag`.
+**Not chosen.**
+
+- Declaring the names to all groups would refuse every released program's lookups until an operator had done so.
+- Sealing a name in every group at its first lookup needs no operator. But it refuses programs that use one name both ways, and the seals would have to survive moves, restores and lossy recovers.
+- A voter could ask the other groups itself. That costs as much as the client's search, and lets one group's keys read the others' tags.
+- A reserved form of name, which `TAG` refuses, would have programs rewrite every session to get their speed back.
+
+**Fix.** The reader says which question it asks. `LOOKUP.KEYS ... ONLY` and `ByLookupOnly` ask for what was given as a lookup, in two reads, as Nudsf does. The released forms give every session that has the value.
+`ByLookup` is `Equal`, and the proxy searches every group. From level 7, a voter answers from its index of tags if it has always had every hash slot, and otherwise says `ERR COMMON`, after which the manual has always told clients to search every group.
+
+**Cost.** Released programs ask every group for each lookup, and wait for one that is down, until they add one word. A cluster client that skipped the manual's step for `ERR COMMON` gets that error, which names the word.
+
+**Test.** `TestALookupListsAPlainTagOrSaysThatItCannot`, and steps of `TestASearchNeedsJustItsOwnGroupsAndFailsWithoutOne` and `TestAStockClientSearchesThroughTheProxy`. The earlier tests of two reads, sweeps and repairs now say `ONLY` or `ByLookupOnly`, and are otherwise unchanged.

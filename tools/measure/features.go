@@ -158,7 +158,7 @@ func (t *tour) searches() {
 	some, quarter := min(t.Sessions, 5000), (t.Sessions+3)/4
 	t.time("find 1 by a lookup", some, 1, func(int) error {
 		i := t.popular()
-		return find(client.ByLookup("supi", digits(i)), 0, i, 1, 1)
+		return find(client.ByLookupOnly("supi", digits(i)), 0, i, 1, 1)
 	})
 	t.time("find 10 by a tag", some, 1, func(int) error {
 		cell := t.popular() / 11

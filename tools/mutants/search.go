@@ -28,4 +28,7 @@ var searchMutants = []mutant{
 	{"a put over an owner's session", "store/session.TestOnlyAFenceChangesAnOwnersSession", []edit{
 		{"store/session/put.go", "case len(e.owner) > 0:", "case false:"},
 	}},
+	{"lookups: a plain tag is left out unasked", "serve/frontend.TestALookupListsAPlainTagOrSaysThatItCannot", []edit{
+		{"store/session/lookup.go", "len(op.Labels) > 0 && s.level >= WholeLookupsLevel", "false"},
+	}},
 }

@@ -138,7 +138,7 @@ func useLookups() (step func()) {
 			abandoned[keys[i]], keys[i] = true, ""
 		}
 		value = values[rand.N(3)]
-		infos, err := goClients[rand.N(2)].Find(ctx, client.Filter{Where: client.ByLookup("a:supi", value)}, 0)
+		infos, err := goClients[rand.N(2)].Find(ctx, client.Filter{Where: client.ByLookupOnly("a:supi", value)}, 0)
 		if err != nil {
 			return
 		}

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -35,11 +36,13 @@ func TestALookupLastsAsLongAsItsValue(t *testing.T) {
 
 func TestSearchesShowOnlyAUsersOwnSessions(t *testing.T) {
 	f := newTenancy(t, true)
+	f.backend.store.RaiseLevel(session.WholeLookupsLevel)
 	root, smf := f.logIn("default"), f.logIn("smf")
 	for _, key := range []string{"a:{1}", "z:{1}"} {
 		f.expect(root, "SESSION.PUT "+key+" v LOOKUP a:supi 7 "+f.expect(root, "LOOKUP.RESERVE 7 a:supi "+key, `^"`), `^\[`)
 	}
 	f.expect(smf, "LOOKUP.KEYS 7 a:supi", `^\["a:\{1\}"\]$`)
+	f.expect(smf, "LOOKUP.KEYS 7 a:supi ONLY", `^\["a:\{1\}"\]$`)
 	f.expect(smf, "SESSION.COUNT any 0 WHERE EQ a:supi 7", ` 1\]$`)
 	f.expect(smf, "SESSION.FIND any 0 WHERE KEY z:{1}", `\[\]\]$`)
 	f.expect(smf, "SESSION.FIND z:{1} 0 PREFIX z:{1}", `\[\]\]$`)
@@ -63,4 +66,24 @@ func TestTheLimitsOnValues(t *testing.T) {
 	f.expect(w, "SESSION.PUT k v"+tags(70, " TAG t %d"+strings.Repeat("v", 1000)), `^-ERR a session may have`)
 	f.expect(w, "SESSION.PATCH k 0 SPLICE END 0 "+strings.Repeat("v", session.MaxValue/2), `^\[2`)
 	f.expect(w, "SESSION.PATCH k 0 SPLICE END 0 "+strings.Repeat("v", session.MaxValue/2), `^-ERR the splices`)
+}
+
+func TestALookupListsAPlainTagOrSaysThatItCannot(t *testing.T) {
+	for groups, want := range map[int]string{1: `^\["\{b\}1",? "\{b\}2"\]$`, 2: `^-ERR COMMON`} {
+		f := &tenancy{T: t}
+		f.service, f.backend = newService(groups, Config{})
+		f.backend.store.RaiseLevel(session.WholeLookupsLevel)
+		w := dial(f.service)
+		f.expect(w, "SESSION.CREATE {b}1 smf v TAG imsi b", `^\[`)
+		f.expect(w, "SESSION.CREATE {b}2 smf v LOOKUP imsi b RESERVE", `^\[`)
+		if got := f.expect(w, "LOOKUP.KEYS b imsi", ""); !regexp.MustCompile(want).MatchString(got) {
+			t.Errorf("[reply] with %d groups, the lookup gives %s", groups, got)
+		}
+		f.expect(w, "LOOKUP.KEYS b imsi PREFIX {b} ONLY", `^\["\{b\}2"\]$`)
+		for i := range session.MaxLookupKeys - 1 {
+			f.expect(w, "LOOKUP.KEYS b imsi", want[:3])
+			f.expect(w, fmt.Sprint("SESSION.CREATE {b}more", i, " smf v TAG imsi b"), `^\[`)
+		}
+		f.expect(w, "LOOKUP.KEYS b imsi", `^-ERR COMMON`)
+	}
 }

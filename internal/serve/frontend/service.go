@@ -208,7 +208,7 @@ func NewService(cfg Config) *Service {
 		cfg.Users = func() *users.Table { return onlyDefault }
 	}
 	codec := resp.NewCodec()
-	codec.Wall = cfg.ExpiryWall
+	codec.Wall, codec.Alone = cfg.ExpiryWall, cfg.Group == 0 && cfg.Routes().Keyspace.FirstGroups() == 1
 	if codec.Wall == nil {
 		codec.Wall = cfg.Wall
 	}

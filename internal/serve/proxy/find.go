@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/store/filter"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 )
 
 // Through the proxy the fleet is one group, so a search ignores its anchor.
@@ -74,19 +76,44 @@ func (c *conn) findInHashSlot(cursor uint64, q query) ([]byte, error) {
 	return page.withCursor(next), err
 }
 
+// lookupKeys searches every group if the value's own cannot tell who has it.
 func (c *conn) lookupKeys(args [][]byte) []byte {
-	var prefix []byte
-	if len(args) == 4 && is(args[2], "PREFIX") {
-		prefix = args[3]
-	} else if len(args) != 2 {
+	value, name, prefix, rest := args[0], args[1], []byte(nil), args[2:]
+	if len(rest) >= 2 && is(rest[0], "PREFIX") {
+		prefix, rest = rest[1], rest[2:]
+	}
+	if len(rest) > 1 || len(rest) == 1 && !is(rest[0], "ONLY") {
 		return failure("ERR syntax error")
 	}
-	c.awaitTurnOf(args[0])
-	reply, err := c.fetch(c.server.cfg.Fleet.Read, [][]byte{[]byte("LOOKUP.KEYS"), args[0], args[1], []byte("PREFIX"), c.inDatabase(prefix)})
-	if err != nil {
+	c.awaitTurnOf(value)
+	reply, err := c.fetch(c.server.cfg.Fleet.Read, append([][]byte{[]byte("LOOKUP.KEYS"), value, name, []byte("PREFIX"), c.inDatabase(prefix)}, rest...))
+	if common, _ := errors.AsType[refusal](err); len(rest) == 0 && bytes.HasPrefix(common, []byte("-ERR COMMON ")) {
+		return c.keysWithTag(name, value, prefix, common)
+	} else if err != nil {
 		return c.failedListing(err)
 	}
 	return c.conclude(array(withoutPrefix(elements(reply), c.server.cfg.Databases[c.database])...), nil)
+}
+
+// keysWithTag returns tooMany if there are more than a lookup lists.
+func (c *conn) keysWithTag(name, value, prefix, tooMany []byte) []byte {
+	q := c.search("SESSION.FIND", [][]byte{[]byte("PREFIX"), prefix, []byte("WHERE"), []byte("EQ"), name, value})
+	reply := c.walk(q, true, func(all []found) []byte {
+		var keys [][]byte
+		for _, f := range all {
+			for _, description := range f.keys {
+				keys = append(keys, elements(description)[0])
+			}
+		}
+		if len(keys) > session.MaxLookupKeys {
+			return tooMany
+		}
+		return array(keys...)
+	})
+	if bytes.Equal(reply, errTooManyKeys) {
+		return tooMany
+	}
+	return reply
 }
 
 func (c *conn) describe(args [][]byte) []byte {

@@ -152,7 +152,7 @@ func (t *translator) compare(e expression) (none client.Condition) {
 	case e.Op == "GTE" && *e.Tag == "": // the standard's way to select everything
 		return client.And()
 	case e.Op == "EQ" && isLookup:
-		return client.ByLookup(name, *e.Value)
+		return client.ByLookupOnly(name, *e.Value)
 	}
 	return comparisons[e.Op](name, *e.Value)
 }

@@ -107,9 +107,9 @@ func (s *storage) noticesOfChanges(ctx context.Context, events []event) (notices
 
 // subscribersTo returns, by key, the subscriptions that may want some of the events.
 func (s *storage) subscribersTo(ctx context.Context, events []event) (map[string]subscription, error) {
-	lookups := map[string]client.Condition{everyRecord: client.ByLookup(s.prefix+watchesTag, everyRecord)}
+	lookups := map[string]client.Condition{everyRecord: client.ByLookupOnly(s.prefix+watchesTag, everyRecord)}
 	for _, e := range events {
-		lookups[e.Key] = client.ByLookup(s.prefix+watchesTag, e.Key)
+		lookups[e.Key] = client.ByLookupOnly(s.prefix+watchesTag, e.Key)
 	}
 	subscribers := map[string]subscription{}
 	for some := range slices.Chunk(slices.Collect(maps.Values(lookups)), maxOperators) {

@@ -22,9 +22,15 @@ import (
 
 // Lookup lists the reservations of a lookup: Key (from keyspace.AppendLookup) Value (a prefix of keys), and Keys as Scan
 // -> Page, each as from Resolve. It ends with TooMany if there are more than MaxLookupKeys, with any prefix.
+//
+// A session that got the value as a plain tag has no reservation, and no other group hears of it. So with the tag in Labels,
+// it lists every session that has the value, if this group can tell that at once, and otherwise ends with TooMany.
+// That takes Limit, which the front end sets to MaxLookupKeys if the group began with every hash slot.
 const Lookup Kind = 75
 
 const (
+	// WholeLookupsLevel is the feature level from which a Lookup heeds its Labels.
+	WholeLookupsLevel = SeventhLevel
 	// MaxLookupKeys is the number of sessions beyond which it is cheaper to ask every group.
 	MaxLookupKeys = 64
 	// MaxLookupName leaves room in an alias for the rest.
@@ -55,7 +61,25 @@ func (op *Op) levelOfReservation() int {
 	return 0
 }
 
+// lookupWhole gives the keys as the values of its page, as reservations have them.
+func (s *Store) lookupWhole(op *Op, res *Result) Status {
+	if op.Limit == 0 || s.moves.ownership != nil {
+		return TooMany
+	}
+	status := s.scan(&s.sessions, &Op{Kind: Scan, Key: op.Value, Keys: op.Keys, Labels: op.Labels, Limit: op.Limit + 1}, res)
+	if status != OK || res.Cursor != 0 || len(res.Page) > op.Limit {
+		return TooMany
+	}
+	for i, found := range res.Page {
+		res.Page[i] = Session{Value: found.Key}
+	}
+	return OK
+}
+
 func (s *Store) lookup(op *Op, res *Result) Status {
+	if len(op.Labels) > 0 && s.level >= WholeLookupsLevel {
+		return s.lookupWhole(op, res)
+	}
 	t, wanted, seen := &s.reservations, postingOfPrefix(op.Key), 0
 	t.tags.ascend(wanted, func(p posting) bool {
 		if p.at(0) != wanted {

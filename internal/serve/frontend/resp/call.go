@@ -16,6 +16,7 @@ import (
 type Call struct {
 	tickets *tickets
 	wall    func() time.Time
+	alone   bool
 	// Args are the arguments that have yet to be consumed.
 	Args [][]byte
 	// Once is the ID that the command was given with ONCE, if any.
@@ -42,10 +43,10 @@ type Call struct {
 
 // Reset starts on a command's arguments, and reuses the memory of the last op.
 func (c *Call) Reset(args [][]byte) {
-	tickets, wall, keys, labels, encoded := c.tickets, c.wall, c.Op.Keys, c.Op.Labels, c.encoded
+	tickets, wall, alone, keys, labels, encoded := c.tickets, c.wall, c.alone, c.Op.Keys, c.Op.Labels, c.encoded
 	clear(keys)
 	*c = Call{} // a literal with fields would be built elsewhere and then copied
-	c.tickets, c.wall, c.Args, c.Op.Keys, c.Op.Labels, c.encoded = tickets, wall, args, keys[:0], labels[:0], encoded[:0]
+	c.tickets, c.wall, c.alone, c.Args, c.Op.Keys, c.Op.Labels, c.encoded = tickets, wall, alone, args, keys[:0], labels[:0], encoded[:0]
 }
 
 func (c *Call) date() time.Time {

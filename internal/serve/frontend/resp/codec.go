@@ -7,7 +7,9 @@ type Codec struct {
 	// Errors counts error replies by their first word.
 	Errors map[string]uint64
 	// Wall is the clock by which new calls turn dates into TTLs. If it is nil, that is the machine's.
-	Wall    func() time.Time
+	Wall func() time.Time
+	// Alone says that the group began with every hash slot.
+	Alone   bool
 	tickets *tickets
 }
 
@@ -22,7 +24,7 @@ func NewCodec() *Codec {
 func (c *Codec) UseTicketKeys(keys ...[]byte) { c.tickets.use(keys...) }
 
 // NewCall returns a call that is ready for Reset.
-func (c *Codec) NewCall() *Call { return &Call{tickets: c.tickets, wall: c.Wall} }
+func (c *Codec) NewCall() *Call { return &Call{tickets: c.tickets, wall: c.Wall, alone: c.Alone} }
 
 // Encoder returns an encoder that appends to buf, in version 2 or 3 of the protocol.
 func (c *Codec) Encoder(buf *[]byte, resp3 bool) Encoder {

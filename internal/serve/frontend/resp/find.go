@@ -95,11 +95,21 @@ func parseLookup(c *Call, op *session.Op) {
 	if c.Option("PREFIX") {
 		op.Value = c.Bytes("a prefix", 0, session.MaxKey)
 	}
+	if !c.Option("ONLY") {
+		c.label(session.Label{Kind: session.Tag, Name: name, Value: value})
+	}
+	if c.alone {
+		op.Limit = session.MaxLookupKeys
+	}
 }
+
+// CommonValue is the reply to a lookup that one group cannot answer.
+const CommonValue = Failure("ERR COMMON too many sessions have this value, or some may have it as a plain tag: search every group for it with SESSION.FIND. " +
+	"If few have it, and every writer gives it with LOOKUP, add ONLY")
 
 func replyLookup(e Encoder, res *session.Result, _ *Progress) {
 	if res.Status == session.TooMany {
-		e.Fail("ERR COMMON too many sessions have this value: search every group for it with SESSION.FIND")
+		e.Fail(CommonValue)
 		return
 	}
 	e.Array(len(res.Page))

@@ -78,7 +78,7 @@ func Commands() map[string]*Command {
 	op("SESSION.FIND", -3, search+" [COUNT n] [WITHVALUES]", session.Find, parseFind(defaultPage), replyFind)
 	op("SESSION.COUNT", -3, search, session.Find, parseFind(0), replyCount)
 	op("LOOKUP.RESERVE", 4, "value name key", session.Reserve, parseReserveLookup, replyReserved)
-	op("LOOKUP.KEYS", -3, "value name [PREFIX prefix]", session.Lookup, parseLookup, replyLookup)
+	op("LOOKUP.KEYS", -3, "value name [PREFIX prefix] [ONLY]", session.Lookup, parseLookup, replyLookup)
 
 	// aliases.go
 	op("ALIAS.RESERVE", 3, "alias key", session.Reserve, parseReserve, replyReserved)
