@@ -51,6 +51,7 @@ func TestAnIdleGroupRecordsNoProgress(t *testing.T) {
 	scenario(t, func(w *World) {
 		serving(w)
 		w.Idle(time.Hour)
+		w.Run(5 * second) // until the clients have repeated their last calls
 		w.Run(5 * second)
 		seats := w.Roster().Seats
 		w.Run(time.Minute)

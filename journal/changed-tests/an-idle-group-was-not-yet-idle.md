@@ -1,0 +1,5 @@
+# An idle group was not yet idle
+
+`TestAnIdleGroupRecordsNoProgress` failed once a witness's stamps had sent its second seed down another path. At `edbca18c` it fails for 8 runs of 400. In seed 105 there, a client repeats an answered call 4.7 s after the load has stopped, as the load may for up to 5 s. The leader rightly records that write a second later, just after the test has taken its first look.
+
+The test now lets those 5 s pass before the five that it always gave the leader. It still requires a whole idle minute with no record. No second reader has checked this yet.
