@@ -57,11 +57,11 @@ func await(t testing.TB, what string, condition func() bool) {
 
 // A gateway is a process of `muster udsf`, and a client of it.
 type gateway struct {
-	t                       testing.TB
-	args                    []string
-	storage, root, web, log string
-	cmd                     *exec.Cmd
-	client                  *http.Client
+	t                               testing.TB
+	args                            []string
+	binary, storage, root, web, log string
+	cmd                             *exec.Cmd
+	client                          *http.Client
 }
 
 func onlyHTTP2() *http.Protocols {
@@ -72,9 +72,16 @@ func onlyHTTP2() *http.Protocols {
 }
 
 func newGateway(t testing.TB, f *rig.Fleet, flags ...string) *gateway {
+	g := gatewayOf(t, rigtest.Binary(t), f, flags...)
+	g.start()
+	return g
+}
+
+// gatewayOf returns one that has yet to start.
+func gatewayOf(t testing.TB, binary string, f *rig.Fleet, flags ...string) *gateway {
 	port := rigtest.Ports(t, 2)
 	listen := fmt.Sprint("127.0.0.1:", port)
-	g := &gateway{t: t, storage: storageOf(t), root: "http://" + listen, web: fmt.Sprint("127.0.0.1:", port+1)}
+	g := &gateway{t: t, binary: binary, storage: storageOf(t), root: "http://" + listen, web: fmt.Sprint("127.0.0.1:", port+1)}
 	g.log = filepath.Join(rigtest.Dir(t), "udsf.log")
 	g.args = append([]string{"udsf", "--dir", f.Config.Dir, "--listen", listen, "--http", g.web, "--storage", g.storage, "--timeout", "80s"}, flags...)
 	g.client = &http.Client{Transport: &http.Transport{Protocols: onlyHTTP2()}}
@@ -83,7 +90,6 @@ func newGateway(t testing.TB, f *rig.Fleet, flags ...string) *gateway {
 			t.Errorf("the gateway's log:\n%.4000s", log)
 		}
 	})
-	g.start()
 	return g
 }
 
@@ -106,15 +112,21 @@ func freeConsumersAfter(t *testing.T) {
 	})
 }
 
-func (g *gateway) start() {
+func (g *gateway) spawn() {
 	log, err := os.OpenFile(g.log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(g.t, err)
 	defer log.Close()
-	g.cmd = exec.Command(rigtest.Binary(g.t), g.args...)
+	g.cmd = exec.Command(g.binary, g.args...)
 	g.cmd.Stderr = log
 	rigtest.Spawn(g.t, g.cmd)
+}
+
+func (g *gateway) hasFailed() bool { return strings.HasPrefix(g.logged(), "muster:") }
+
+func (g *gateway) start() {
+	g.spawn()
 	await(g.t, "the gateway listens", func() bool {
-		if strings.HasPrefix(g.logged(), "muster:") {
+		if g.hasFailed() {
 			g.t.FailNow()
 		}
 		return g.metrics() != ""

@@ -132,6 +132,9 @@ func (c *Conn) client(call *resp.Call) {
 		c.replyOK(call)
 	case call.Option("POSITIONS"):
 		c.tellContinuity(call)
+	case call.Option("PLAINACKS"):
+		c.isOldClient = true
+		call.Misuse("leave PLAINACKS out")
 	case call.Option("GUESSES"):
 		c.guesses = call.Ended()
 		c.replyOK(call)

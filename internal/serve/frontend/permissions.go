@@ -92,6 +92,7 @@ func (c *Conn) confine(cmd *command, call *resp.Call) bool {
 		return true
 	}
 	c.confineSweeper(call)
+	c.refuseOldGateway(call)
 	if !c.user.Limited() {
 		return call.Failure == ""
 	}
