@@ -17,6 +17,7 @@
 #endif
 /* CHANGES lets leaders change the list. OPERATOR adds recovers and trials. COPIED lets record 0 go back or
  * exist twice, and IN_DOUBT lets it go back with no owner and a partner that never existed.
+ * With FAR two voters are at a second site, and a note's base is an entry that one of them has stored.
  * With FIVE_SLOTS each roll call is one of rollcall.pml: it ends the earlier eras, and misses no commit.
  *
  * SHORT is for a rejected design (journal/short-restart.md).
@@ -71,6 +72,12 @@ Record other[RECORDS];       /* each record in the life of its witness that is n
 byte vouching;               /* the eras whose roll calls had all five slots, and may take records in doubt */
 byte stored, deserted;       /* those whose founding all five have stored, and those that one left before it had */
 bool never_vouched = true;
+#endif
+
+#ifdef FAR
+byte far[2];                 /* the last entry of each far voter, the better first */
+byte spread[ENTRIES + 1];    /* by term, the last entry of that term that a far voter has stored */
+bool far_site_has_all = true;
 #endif
 
 byte trials;                 /* eras that were founded apart from the fleet */
@@ -155,7 +162,14 @@ inline try_commit() {
 
 /* ---- A note to record w, with base b and entries up to x ---- */
 
-#define MAY_NOTE (log[x] && term[b] == term[x] && b <= commit[term[x]] && HAS(list[b], w) && ACCEPTS(term[x]))
+#if !defined(FAR) || defined(BASE_AT_COMMIT)
+#define IS_FAR(b) true
+#elif defined(FAR_BY_INDEX)
+#define IS_FAR(b) (COUNT(log[b]) <= MAX(COUNT(log[far[0]]), COUNT(log[far[1]])))
+#else
+#define IS_FAR(b) (b <= spread[term[b]])
+#endif
+#define MAY_NOTE (IS_FAR(b) && log[x] && term[b] == term[x] && b <= commit[term[x]] && HAS(list[b], w) && ACCEPTS(term[x]))
 
 inline note() {
 	printf("record %d accepts a note: base %d, end %d\n", w, b, x);
@@ -184,6 +198,8 @@ inline note() {
 	fi;
 #if defined(LIST_FROM_TAIL)
 	R.names = list[R.end];
+#elif defined(LIST_AS_APPLIED)
+	R.names = list[R.base]; joined = joined | (HAS(uses[b], w) -> list[commit[term[x]]] : 0);
 #elif defined(LIST_FROM_LATE_NOTE)
 	R.names = list[b];
 #else
@@ -352,6 +368,11 @@ inline step() {
 		if :: ok -> begin(false) :: else fi; skip }
 #endif
 	:: d_step { MAY_TAKE -> take(); skip }
+#ifdef FAR
+	:: d_step { w < 2 && REAL(x) && RANK(x) > RANK(far[w]) ->
+		far[w] = x; spread[term[x]] = MAX(spread[term[x]], x); printf("a far voter stores entry %d\n", x);
+		if :: RANK(far[1]) > RANK(far[0]) -> far[1] = far[0]; far[0] = x :: else fi; skip }
+#endif
 
 #ifdef CHANGES
 	:: d_step { MAY_PROPOSE && HAS(list[x], w) && uses[x] & ~BIT(w) ->
@@ -449,6 +470,27 @@ inline check() {
 		require(no_stale_answer, !ok || era[t] < newest || WITHIN(KEPT, log[commit[t]]))
 	}
 
+#ifdef FAR
+	/* The other site is destroyed at this moment. Each set of records that name exactly one another must vouch for the far log. */
+	for (t : 0 .. RECORDS - 1) {
+		ok = HAS(rec[t].names, t);
+		for (w : 0 .. RECORDS - 1) { ok = ok && (!HAS(rec[t].names, w) || R.names == rec[t].names) }
+#ifdef ONE_FAR_DISK
+		x = far[1];
+#else
+		x = far[0];
+#endif
+		b = x;
+		for (w : 0 .. RECORDS - 1) {
+			if :: ok && HAS(rec[t].names, w) -> require(far_site_has_all, FITS(x)); b = MENDED(b) :: else fi
+		}
+#ifdef TAILS_UNUSED
+		b = x;
+#endif
+		require(far_site_has_all, !ok || WITHIN(KEPT, log[b]))
+	}
+#endif
+
 #if defined(REACH) && defined(SHORT)
 	/* Not a property: breaking it shows that a group vouches, serves, and then restarts from three slots. */
 	for (t : 3 .. made) { require(never_vouched, !(era[t] == t && HAS(shown & ~vouching, t) && HAS(shown & stored, t - 1))) }
@@ -479,6 +521,9 @@ init {
 	d_step {
 		log[1] = BIT(1); term[1] = 1; era[1] = 1; last[1] = 1; commit[1] = 1; receipt[1] = 1;
 		list[1] = START; uses[1] = START; x = 1;
+#ifdef FAR
+		far[0] = 1; far[1] = 1; spread[1] = 1;
+#endif
 		for (w : 0 .. RECORDS - 1) { if :: HAS(START, w) -> seed(w, START) :: else fi }
 		skip
 	}

@@ -12,6 +12,10 @@ var smallWitnessBounds = []check{
 	{"witness", "ENTRIES=4 SAFETY_ONLY IN_DOUBT"},
 	{"witness", "ENTRIES=4 SAFETY_ONLY SHORT=1 DATA_SOUND START=1 RECORDS=1"},
 	{"ownership", "MOVES=2 DISASTERS=1"},
+	{"witness", "ENTRIES=4 FAR"},
+	{"witness", "ENTRIES=4 FAR SAFETY_ONLY CHANGES START=1"},
+	{"twosites", "WRITES=6"},
+	{"twosites", "WRITES=6 WEST=2 COMMANDS=2"},
 	{"parcel", ""},
 	{"pledge", ""},
 	{"salvage", ""},
@@ -31,6 +35,8 @@ var largeWitnessBounds = []check{
 	{"witness", "ENTRIES=5 SAFETY_ONLY COPIED FIVE_SLOTS"},
 	{"witness", "ENTRIES=4 SAFETY_ONLY SHORT=7 WITNESS_SOUND CHANGES RECORDS=3"},
 	{"witness", "ENTRIES=4 SAFETY_ONLY SHORT=1 DATA_SOUND CHANGES RECORDS=3"},
+	{"witness", "ENTRIES=5 FAR"},
+	{"witness", "ENTRIES=4 FAR CHANGES RECORDS=3"},
 	{"ownership", "MOVES=2 DISASTERS=2"},
 	{"ownership", "MOVES=3 DISASTERS=1"},
 }
@@ -64,6 +70,16 @@ var witnessMutants = []mutant{
 	{"any descendant fits", check{"witness", "SAFETY_ONLY OPERATOR ANY_DESCENDANT"}, "no_trial_is_served"},
 	{"only the owner's founding fits", check{"witness", "NO_GRANTS"}, "no_false_latch"},
 	{"logs rank by term alone", check{"witness", "RANKED_BY_TERM"}, "no_false_latch"},
+
+	{"a base passes the far voters", check{"witness", "FAR BASE_AT_COMMIT"}, "far_site_has_all"},
+	{"a far index of another term counts", check{"witness", "FAR FAR_BY_INDEX"}, "far_site_has_all"},
+	{"one far disk is enough to take over", check{"witness", "FAR ONE_FAR_DISK"}, "far_site_has_all"},
+	{"the far site takes over without the tails", check{"witness", "FAR TAILS_UNUSED"}, "far_site_has_all"},
+	{"a note's list is ahead of its far base", check{"witness", "FAR SAFETY_ONLY CHANGES START=1 LIST_AS_APPLIED"}, "far_site_has_all"},
+	{"the witnesses' majority is beside the group's", check{"twosites", "EAST=3 WEST=2 SAFETY_ONLY"}, "no_stale_answer"},
+	{"the west takes over without a Take", check{"twosites", "NO_TAKE"}, "no_stale_answer"},
+	{"the west takes over on a log that does not fit", check{"twosites", "WEST=2 COMMANDS=2 FIT_UNCHECKED"}, "no_stale_answer"},
+	{"a site that returns protects at once", check{"twosites", "PROTECTED_AT_ONCE"}, "no_loss_while_protected"},
 
 	{"a founder trusts its old reading of a missing record", check{"rivals", "LOST NO_REREAD"}, "one_era_answers"},
 	{"a founder leaves a record that a later era has taken", check{"rivals", "STRAYS_LEFT"}, "one_era_answers"},
@@ -99,6 +115,7 @@ var witnessMutants = []mutant{
 	// Not broken rules: these show that the stated limits are real ones, and why a bequest and a short restart were rejected.
 	{"a witness is copied", check{"witness", "SAFETY_ONLY COPIED"}, "no_stale_answer"},
 	{"a ceiling is lost with its witness", check{"ownership", "DISASTERS=1 FENCES_WITH_A_LOST_WITNESS"}, "fences_rise"},
+	{"each of two sites is told that the other is lost", check{"twosites", "COMMANDS=2"}, "no_stale_answer"},
 	{"a short restart", check{"witness", "SAFETY_ONLY SHORT=1 START=1 RECORDS=1"}, "no_stale_answer"},
 	{"a bequest", check{"bequest", ""}, "no_saved_write_is_lost"},
 }

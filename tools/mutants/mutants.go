@@ -25,7 +25,7 @@ const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
 var mutants = slices.Concat(coreMutants, diskMutants, largeMutants,
 	forgeryMutants, receiptMutants, enrolmentMutants, rescueMutants, foundingMutants, forkMutants, heirMutants,
 	addressMutants, failoverMutants, idMutants, dateMutants, levelMutants, rollbackMutants, salvageMutants, keeperMutants, theftMutants, restoreMutants,
-	eraMutants, moveMutants, ownerMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, eventMutants, siteMutants, proofMutants, clientMutants)
+	eraMutants, moveMutants, ownerMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, eventMutants, siteMutants, twoSiteMutants, proofMutants, clientMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{

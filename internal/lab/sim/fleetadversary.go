@@ -19,6 +19,7 @@ func RandomMoves(w *World) {
 	var adversaries []*adversary
 	for _, w := range f.Groups {
 		m := newAdversary(w)
+		w.TwoSites = f.Groups[0].TwoSites
 		m.gap, m.aimed = 2*m.gap, max(m.aimed, 0.02) // a move needs two groups that work
 		m.addWitnessFaults(pick(f.rng, 1, 1, 8))
 		w.FencedRollCall = f.rng.chance(0.4)

@@ -125,6 +125,8 @@ func (r *referee) confirmed(o *orders.Order) {
 func (r *referee) checkQuery(p *Process, q *witness.Request) {
 	if q.Op == witness.Note && r.entries[entryOfEra{q.Base.Founding.Era, q.Base.Index}].term != q.Base.Term {
 		r.require(false, "false-note", "%v notes %v as its base, which is not committed", p, q.Base)
+	} else if q.Op == witness.Note {
+		r.checkFarBase(p, q.Base)
 	}
 }
 

@@ -76,7 +76,7 @@ func (p *Process) mend() {
 func (w *World) help() (given string) {
 	for _, p := range w.Processes() {
 		switch s := p.Status(); {
-		case s.State == voter.Refused && w.Leader() != nil && (w.referee.excused || !w.Sound(p.Slot) && p.Dir.misleading):
+		case (s.State == voter.Refused && w.Leader() != nil || w.awaitsFarDisk(p)) && (w.referee.excused || !w.Sound(p.Slot) && p.Dir.misleading):
 			w.Replace(p)
 			given = "replace"
 		case s.MissingEntries > 0 && !w.referee.excused && w.Unsound() <= maxUnsound && w.tally[witnessRolledBack] == 0:

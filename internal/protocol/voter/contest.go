@@ -105,7 +105,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 // rule sends a ruling, and records a refusal for the status. A refusal waits for a receipt, as any answer does. The
 // claimant stores the entry that it names, and no roll call counts that disk unless the best log has the entry.
 func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
-	if r.Refusal != "" && !r.AwaitsQuorum() {
+	if r.Refusal != "" && (!r.AwaitsQuorum() || l.lacksFar) { // the receipt that would confirm it may need this very slot
 		l.counters.ClaimsRefused[r.Refusal]++
 		samePlace := func(c RefusedCopy) bool { return c.Addr == claimant.Addr && c.Bound == claimant.Bound }
 		others := slices.DeleteFunc(l.refused, samePlace)

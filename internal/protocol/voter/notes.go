@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"math"
 	"slices"
 
 	"example.com/muster/internal/protocol/replica"
@@ -13,7 +12,7 @@ import (
 	"example.com/muster/internal/tuning/timers"
 )
 
-// notes sends a member's notes. Each has as its base the last entry that the member has applied. A leader's also
+// notes sends a member's notes. Each has as its base the last entry that the member has applied (but see far.go). A leader's also
 // has the later entries, so that the witness stores them while the followers do, and a round waits for the slower only.
 type notes struct {
 	*receipts
@@ -25,6 +24,9 @@ type notes struct {
 	// born has the births that this member has proposed or noted. It only grows, so the union of
 	// some notes' births is exactly the last one's, and a cursor never counts on more than its record has.
 	born writeid.Set
+
+	base  storage.EntryID
+	floor floor
 
 	// tail has the encrypted entries after tailAfter, in its term. Queries share it, so it is only appended to.
 	tail      [][]byte
@@ -97,9 +99,13 @@ func (ns *notes) work(leads bool) {
 	if ns.wanted.end.Term < ns.term {
 		ns.want(0) // every member notes once in each term, so all learn of it if their era has been fenced
 	}
+	hasBase := ns.findBase()
+	if !hasBase {
+		return
+	}
 	if first, second := ns.ranked(); first != nil {
 		early, waits := began && ns.encryptTail(), !ns.cover(ns.wanted)
-		if early || waits && (!first.sent.covers(ns.wanted) || ns.clock.Reached(first.timer.NextRepeat())) {
+		if early || waits && (!first.sent.covers(ns.reachable(leads)) || ns.clock.Reached(first.timer.NextRepeat())) {
 			ns.send(first, leads)
 		}
 		if second != nil && first.timer.Overdue(&second.timer) &&
@@ -115,6 +121,17 @@ func (ns *notes) work(leads bool) {
 	}
 }
 
+// reachable is as much of what is wanted as a note could cover now.
+func (ns *notes) reachable(leads bool) extent {
+	e, end := ns.wanted, ns.base.Index
+	if leads && e.end.Index > end {
+		ns.encryptTail()
+		end += uint64(len(ns.tail))
+	}
+	e.end.Index = min(e.end.Index, end)
+	return e
+}
+
 func (ns *notes) setAlarm(a *timers.Alarm) {
 	first, second := ns.ranked()
 	if second != nil {
@@ -123,52 +140,56 @@ func (ns *notes) setAlarm(a *timers.Alarm) {
 	a.PollIf(ns.needed() && ns.wanted != extent{} && !ns.cover(ns.wanted))
 }
 
-// send notes all that has been applied, and for a leader as much more as a tail can hold.
+// send notes the base, and for a leader as much more as a tail can hold.
 func (ns *notes) send(c *cursor, leads bool) {
 	q := witness.Request{Op: witness.Note, ID: c.ID, Base: ns.Position(), List: ns.Roster.Records, Ceilings: ns.Ceilings()}
+	q.Base.Index = ns.base.Index
 	q.Ceilings.Counter += counterHeadroom
 	ns.born.Include(&q.Ceilings.Born)
 	ns.born.Include(&ns.wanted.ceilings.Born)
 	q.Ceilings.Born = ns.born
 	if leads {
 		ns.encryptTail()
-		q.After = ns.Applied.Index
+		q.After = ns.base.Index
 		if c.has.Term == ns.term {
 			q.After = max(q.After, c.has.Index)
 		}
 		// New entries go without those that are still on their way, which a distant witness would be sent several
 		// times over. If those are lost, it answers with a gap. A repeat has all that it has not acknowledged.
-		if sent := c.sent.end; sent.Term == ns.term && sent.Index < ns.Applied.Index+uint64(len(ns.tail)) {
+		if sent := c.sent.end; sent.Term == ns.term && sent.Index < ns.base.Index+uint64(len(ns.tail)) {
 			q.After = max(q.After, sent.Index)
 		}
-		q.Entries = slices.Clip(ns.tail[q.After-ns.Applied.Index:])
+		q.Entries = slices.Clip(ns.tail[q.After-ns.base.Index:])
 	}
 	q.Digest = ns.digest
 	if c.holdings != ns.holdings {
 		q.Holdings = ns.holdings
 	}
 	number := ns.askWitness(c.Witness, q)
-	ns.noteSent(c, extent{number, storage.EntryID{Term: ns.term, Index: q.End()}, q.Ceilings})
+	ns.noteSent(c, ns.base, extent{number, storage.EntryID{Term: ns.term, Index: q.End()}, q.Ceilings})
 }
 
-// encryptTail makes tail hold all that this leader has yet to apply, and reports false if that is too much to add. No entry is encrypted twice.
+// encryptTail makes tail hold all of this leader's log after the base, and reports false if that is too much to add. No entry is encrypted twice.
 func (ns *notes) encryptTail() bool {
 	if ns.tailAfter.Term != ns.term {
-		ns.tail, ns.tailAfter, ns.cipher = nil, ns.Applied, ns.NewTailCipher(ns.term)
+		ns.tail, ns.tailAfter, ns.cipher = nil, ns.base, ns.NewTailCipher(ns.term)
 	}
-	ns.tail = ns.tail[min(ns.Applied.Index-ns.tailAfter.Index, uint64(len(ns.tail))):]
-	ns.tailAfter = ns.Applied
-	next, last := ns.Applied.Index+uint64(len(ns.tail))+1, ns.lastIndex()
+	ns.tail = ns.tail[min(ns.base.Index-ns.tailAfter.Index, uint64(len(ns.tail))):]
+	ns.tailAfter = ns.base
+	next, last := ns.base.Index+uint64(len(ns.tail))+1, ns.lastIndex()
 	if next > last {
 		return true
 	}
-	entries, err := ns.entries.Entries(next, last+1, math.MaxUint64)
+	if first, _ := ns.entries.FirstIndex(); next < first {
+		return false // the far voters need a snapshot
+	}
+	entries, err := ns.entries.Entries(next, last+1, 2*maxTail)
 	must(err)
 	size := witness.TailBytes(ns.tail...)
 	for _, e := range entries {
 		size += witness.TailBytes(e.GetData()) + replica.TailOverhead
 	}
-	if size > maxTail {
+	if size > maxTail || uint64(len(entries)) <= last-next {
 		return false
 	}
 	for _, e := range entries {

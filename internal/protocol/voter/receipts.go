@@ -20,6 +20,7 @@ import (
 //	receipts.go   what each record has acknowledged, and what waits for that
 //	notes.go      what is sent to which record
 //	answers.go    the results of rounds, while they wait
+//	far.go        how far a base may go, if one site has three of the voters
 //	relist.go     how a leader changes the list of records
 
 // An extent is how far a note reaches, or how far one must reach for an answer.
@@ -158,7 +159,11 @@ func (rs *receipts) await(done func(error)) {
 		done(nil)
 		return
 	}
-	rs.waiters = append(rs.waiters, waiter{rs.want(rs.nextNumber()), rs.lastHeard.WaitForReceipt(), done})
+	rs.waiters = append(rs.waiters, waiter{rs.want(rs.nextNumber()), rs.waitForReceipt(), done})
+}
+
+func (rs *receipts) waitForReceipt() timers.Timer {
+	return rs.far.timer.Extend(rs.lastHeard.WaitForReceipt())
 }
 
 // thenAwait returns what to call when a quorum round has ended. It lets look, if that is set, read the applied state, and then awaits a receipt for it.
@@ -196,11 +201,11 @@ func (rs *receipts) failAll() {
 }
 
 // noteSent remembers what the receipt for a note will mean.
-func (rs *receipts) noteSent(c *cursor, reach extent) {
+func (rs *receipts) noteSent(c *cursor, base storage.EntryID, reach extent) {
 	if len(c.unanswered) == maxUnanswered { // a slow witness answers the oldest, and one that returns the newest
 		c.unanswered = slices.Delete(c.unanswered, maxUnanswered/2, maxUnanswered/2+1)
 	}
-	c.sent, c.unanswered = c.sent.max(reach), append(c.unanswered, sentNote{reach, rs.Applied, rs.clock.Now})
+	c.sent, c.unanswered = c.sent.max(reach), append(c.unanswered, sentNote{reach, base, rs.clock.Now})
 	c.timer.Sent()
 }
 

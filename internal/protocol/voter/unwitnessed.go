@@ -13,20 +13,31 @@ const unwitnessedReason = "none of this group's witnesses gives it receipts; see
 // watchReceipts begins each turn of a leader.
 func (l *leader) watchReceipts() {
 	was := l.unwitnessed
-	l.unwitnessed = l.notes.overdue()
+	l.lacksFar = l.notes.lacksFarVoter()
+	l.unwitnessed = l.notes.overdue() || l.lacksFar
 	switch {
 	case l.unwitnessed && !was:
-		l.log.Error("refusing requests: " + unwitnessedReason)
+		l.log.Error("refusing requests: " + l.whyUnwitnessed())
 	case was && !l.unwitnessed:
 		l.log.Info("a witness gives receipts again")
 	}
-	l.appeals.Work(l.notes.stalled(), func() {
-		for slot := range roster.Slots {
-			if slot != l.me.Slot {
-				l.sendTo(l.Roster.VoterOf(slot), &message.Hello{LacksReceipts: true})
-			}
+	l.appeals.Work(l.notes.stalled(), func() { l.appeal(&message.Hello{LacksReceipts: true}) })
+	l.farAppeals.Work(l.missesFarSite(), func() { l.appeal(&message.Hello{MissesFarSite: true}) })
+}
+
+func (l *leader) whyUnwitnessed() string {
+	if l.lacksFar {
+		return lacksFarReason
+	}
+	return unwitnessedReason
+}
+
+func (l *leader) appeal(h *message.Hello) {
+	for slot := range roster.Slots {
+		if slot != l.me.Slot {
+			l.sendTo(l.Roster.VoterOf(slot), h)
 		}
-	})
+	}
 }
 
 // tryWitnesses tells a leader that lacks receipts if this member can get one.

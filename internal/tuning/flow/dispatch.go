@@ -102,6 +102,8 @@ type Conditions struct {
 	Urgent bool
 	// SlowDisk makes a third follower prompt, in place of the leader's own disk.
 	SlowDisk bool
+	// Far marks the followers that are prompt in any case, since the tails of notes must hold all that they lack.
+	Far [roster.Slots]bool
 	// RoundBegan lets delayed batches leave early with that round, which saves a wake-up.
 	RoundBegan bool
 	// Pace is the present time between rounds.
@@ -119,7 +121,7 @@ func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
 			f.heartbeat = nil // it confirms no read, and the append is answered too
 		}
 		switch {
-		case c.Urgent || now < d.hurryUntil || place < prompt && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
+		case c.Urgent || now < d.hurryUntil || (place < prompt || c.Far[f.slot]) && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
 			d.flush(now, f)
 		case !f.pending:
 		case c.RoundBegan && now+c.Pace*3/2 >= f.since+d.cfg.Lag, now >= f.since+d.cfg.Lag:

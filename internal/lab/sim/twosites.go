@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
+)
+
+// With Settings.TwoSites, a data group has its first three slots in the east, and each witness has those in the west.
+const easternSlots = roster.Quorum
+
+func isWestern(p roster.Process) bool { return p.Slot >= easternSlots }
+
+// RandomInTwoSites is RandomWithWitnesses or RandomRivals, for a group whose notes wait for the west.
+func RandomInTwoSites(w *World) {
+	w.TwoSites = true
+	pick(w.rng, RandomWithWitnesses, RandomWithWitnesses, RandomRivals)(w)
+}
+
+// MarkWest tells the running voters that the west is lost, or is back, as a change of fleet.toml does.
+func (w *World) MarkWest(lost bool) {
+	w.TwoSites, w.referee.westWasLost = !lost, true
+	for _, p := range w.processes {
+		p.TwoSites = !lost
+		if p.up() {
+			p.voter.SetFar(p.isFar())
+		}
+	}
+}
+
+func (p *Process) isFar() func(roster.Process) bool {
+	if p.TwoSites {
+		return isWestern
+	}
+	return nil
+}
+
+// checkFarBase requires that a western voter has synced a note's base. A follower says so, and a leader's disk shows it.
+func (r *referee) checkFarBase(p *Process, base witness.Position) {
+	if !r.world.TwoSites || r.westWasLost {
+		return
+	}
+	term := termOfEra{base.Founding.Era, base.Term}
+	stored := r.storedWest[term] >= base.Index
+	if leader := r.leaders[term]; !stored && leader.Slot >= easternSlots {
+		stored = bytes.Contains(r.keys[r.started[leader]].synced, r.entries[entryOfEra{base.Founding.Era, base.Index}].data)
+	}
+	r.require(stored, "near-base", "%v notes %v as its base, which no western voter has stored", p, base)
+}
+
+// awaitsFarDisk reports whether p is western, and its leader would refuse it, but for want of a far voter can get no receipt for that.
+func (w *World) awaitsFarDisk(p *Process) bool {
+	leader := w.Leader()
+	return leader != nil && leader.Status().SecondSite == voter.LacksFarVoter && isWestern(p.self) && !p.Seated() &&
+		(p.keptOut() || slices.ContainsFunc(leader.Status().RefusedCopies, func(c voter.RefusedCopy) bool { return c.Boot == p.self.Boot }))
+}
+
+// lacksFarDisks reports whether that is so of every western process. The group then rests until an operator replaces one.
+func (w *World) lacksFarDisks() bool {
+	return !slices.ContainsFunc(w.processes, func(p *Process) bool { return isWestern(p.self) && !w.awaitsFarDisk(p) })
+}

@@ -1,0 +1,27 @@
+package main
+
+const farFile = "protocol/voter/far.go"
+
+var twoSiteMutants = []mutant{
+	{"a base passes the far voters", "TestTheWestTakesOverAndLosesNothing", []edit{
+		{farFile, "min(ns.Applied.Index, ns.far.stored)}", "ns.Applied.Index}"},
+	}},
+	{"a follower is not told what the far voters have", "TestAFollowersNoteLeavesTheBaseWhereTheWestHasIt", []edit{
+		{"protocol/voter/node.go", "body.SetStoredFar(n.far.stored)", ""},
+	}},
+	{"a note's list is ahead of its far base", "TestNoNoteHasAListThatTheWestLacks", []edit{
+		{farFile, "floor{ns.term, ns.listedFrom, ", "floor{ns.term, 0, "},
+	}},
+	{"a leader that lacks a far voter goes on", "TestALeaderThatLacksAFarVoterRefusesRequestsAndStopsLogTime", []edit{
+		{"protocol/voter/unwitnessed.go", " || l.lacksFar", ""},
+	}},
+	{"a second site protects as soon as it is back", "TestTheEastGoesOnWhileTheWestIsMarkedLostAndIsProtectedOnlyOnceThatHasCaughtUp", []edit{
+		{farFile, "case !l.notes.hasFarBase():", "case false:"},
+	}},
+	{"a leader that is cut from the far site stays", "TestALeaderThatAloneIsCutFromTheWestYields", []edit{
+		{farFile, "if l.missesFarSite() && ", "if false && "},
+	}},
+	{"an answer is held no longer for slow far disks", "TestSlowDisksInTheWestStillSaveLargeWrites", []edit{
+		{"tuning/timers/far.go", "wait.at += 3 * f.took", ""},
+	}},
+}
