@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/kube"
+	"example.com/muster/internal/store/witness"
 )
 
 // witnessesFlag is embedded by the subcommands that make a fleet.
@@ -42,16 +43,18 @@ type initCmd struct {
 	BasePort   int      `nonzero:"" default:"7000" placeholder:"P" help:"The first port on each host (default: ${default}). A voter takes three."`
 	Hosts      []string `xor:"where" placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
 	Kubernetes string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`
+	PodZones   []string `placeholder:"FIRST,SECOND" help:"The two zones of a Kubernetes cluster that has no third. Each pod is pinned to one."`
 	witnessesFlag
 	WitnessPairs int `nonzero:"" placeholder:"N" help:"How many pairs of witnesses share the groups (default: one for each 40, or more if --writes calls for it)."`
 	sharingFlags
 	// AllowCrowding lets a fleet run on too few hosts or zones. It is off because the loss of one host or zone then costs
 	// a group more voters than it should. Turn it on for a trial, or until more hosts arrive. See journal/placement.md.
-	AllowCrowding bool `help:"Accept hosts that put two voters of a group on one host, or three in one zone. Losing that zone can lose saved writes."`
+	AllowCrowding bool `help:"Accept hosts that put two voters of a group on one host, or leave one zone with both its majority and its witnesses'. Losing that zone can lose saved writes."`
 
-	// These four go into fleet.toml. [fleet.Settings] says what each choice gains, why it is off and when to make it, and
+	// These go into fleet.toml. [fleet.Settings] says what each choice gains, why it is off and when to make it, and
 	// names its journal entry.
 	RollCall          string `enum:"auto,manual,fenced" default:"auto" help:"Whether a group that lost its majority restarts by itself: ${enum}."`
+	SecondSite        string `enum:",sync,async" default:"" placeholder:"sync|async" help:"Whether a fleet in two zones saves each write in both (default: sync). With async, a zone's loss can lose saved writes."`
 	SupersededStorage string `enum:"refuse,rebuild" default:"refuse" help:"What a voter does on an outdated copy of its disk: ${enum}."`
 	ClientTLS         string `enum:"auto,required,off" default:"auto" help:"TLS for clients: ${enum}. Auto requires it except on loopback."`
 	ClientPassword    string `enum:"auto,required,off" default:"auto" help:"A password for clients: ${enum}."`
@@ -72,7 +75,9 @@ func (c *initCmd) Run() error {
 	}
 	fmt.Printf("Wrote %s to %s: %d voters in groups of five.\n", f.Name, c.Dir, (f.Groups+len(f.WitnessVoters))*fleet.Slots)
 	describeWitnesses(f)
-	if len(fleet.Zones(options.Hosts)) == 2 {
+	if x := f.Crossing(); x.Exists() {
+		fmt.Printf("The groups have their majority in %s, and each write waits for %s too. If either zone is lost, no write is, but the fleet waits for `muster site lose`.\n", x.First, x.Second)
+	} else if len(fleet.Zones(options.Hosts)) == 2 || len(f.PodZones) > 0 {
 		fmt.Println("With two zones, one holds a majority of each group, and its loss can lose saved writes.")
 	}
 	if c.Sessions > 0 || !f.Local() {
@@ -135,9 +140,9 @@ func size(o *fleet.Options, d fleet.Demand) (err error) {
 
 func (c *initCmd) options() (fleet.Options, error) {
 	o := fleet.Options{
-		Groups: c.Groups, WitnessPairs: c.WitnessPairs, BasePort: c.BasePort, Unbundled: c.Kubernetes != "", AcceptsSharing: c.WitnessesShareHosts,
+		Groups: c.Groups, WitnessPairs: c.WitnessPairs, BasePort: c.BasePort, Unbundled: c.Kubernetes != "", AcceptsSharing: c.WitnessesShareHosts, PodZones: c.PodZones,
 		Settings: fleet.Settings{
-			RollCall: c.RollCall, SupersededStorage: c.SupersededStorage,
+			RollCall: c.RollCall, SecondSite: c.SecondSite, SupersededStorage: c.SupersededStorage,
 			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword, MaxStoreMiB: c.MaxStoreMiB, Witnesses: c.Witnesses,
 		},
 	}
@@ -163,12 +168,14 @@ func (c *initCmd) options() (fleet.Options, error) {
 	if len(o.Hosts) == 0 || c.AllowCrowding {
 		return o, nil
 	}
+	x, witnessHosts := o.Crossing(), o.Hosts
 	if len(o.WitnessHosts) > 0 {
-		if err := cmp.Or(fleet.CheckSpread(o.WitnessHosts), fleet.CheckZoneLoss(o.WitnessHosts, o.Hosts)); err != nil {
+		witnessHosts = o.WitnessHosts
+		if err := x.CheckLayout(witness.Group(0), o.WitnessHosts, o.Hosts); err != nil {
 			return o, fmt.Errorf("--witness-hosts: %w, or pass --allow-crowding", err)
 		}
 	}
-	if err := cmp.Or(fleet.CheckSpread(o.Hosts), fleet.CheckZoneLoss(o.Hosts, o.WitnessHosts)); err != nil {
+	if err := cmp.Or(x.CheckLayout(0, o.Hosts, o.WitnessHosts), x.CheckLayout(witness.Group(0), witnessHosts, o.Hosts)); err != nil {
 		return o, fmt.Errorf("%w, or pass --allow-crowding", err)
 	}
 	return o, nil

@@ -88,18 +88,25 @@ func TestInitSizesAFleetForItsLoad(t *testing.T) {
 
 func TestInitPutsAMajorityInOneOfSeveralZonesOnlyIfToldTo(t *testing.T) {
 	const two, three = "--hosts a@x,b@x,c@x,d@y,e@y", "--hosts a@x,b@x,c@y,d@y,e@z"
-	for flags, refused := range map[string]bool{
-		two + " --witnesses-share-hosts":                      true,
-		two + " --witness-hosts p@x,q@x,r@y,s@y,t@z":          true,
-		three + " --witness-hosts p@x,q@x,r@x,s@y,t@y":        true,
-		three + " --witness-hosts p@x,q@x,r@x,s@x,t@x":        true,
-		three + " --witness-hosts p@x,q@x,r@y,s@y,t@z":        false,
-		two + " --witnesses-share-hosts --allow-crowding":     false,
-		"--hosts a@x,b@x,c@x,d@x,e@x --witnesses-share-hosts": false,
+	const loses, lacks = "could lose saved writes", "each witness has 3 voters in y, which has hosts for 2"
+	for flags, refusal := range map[string]string{
+		two + " --second-site async --witnesses-share-hosts":             loses,
+		two + " --second-site async --witness-hosts p@x,q@x,r@y,s@y,t@z": loses,
+		two + " --witnesses-share-hosts":                                 lacks,
+		two + " --witness-hosts p@x,q@x,r@x,s@y,t@y":                     lacks,
+		three + " --witness-hosts p@x,q@x,r@x,s@y,t@y":                   loses,
+		three + " --witness-hosts p@x,q@x,r@x,s@x,t@x":                   loses,
+		three + " --witness-hosts p@x,q@x,r@y,s@y,t@z":                   "",
+		two + " --witness-hosts p@x,q@x,r@y,s@y,t@z":                     "",
+		two + " --witness-hosts p@x,q@x,r@y,s@y,t@y":                     "",
+		two + " --witnesses-share-hosts --allow-crowding":                "",
+		"--hosts a@x,b@x,c@x,d@x,e@x --witnesses-share-hosts":            "",
 	} {
-		_, err := initialise(t, "--groups 1 "+flags)
-		if refused != (err != nil) || refused && !strings.Contains(err.Error(), "could lose saved writes") {
+		f, err := initialise(t, "--groups 1 "+flags)
+		if (refusal != "") != (err != nil) || !strings.Contains(fmt.Sprint(err), refusal) {
 			t.Errorf("muster init %s: got %v", flags, err)
+		} else if err == nil && (f.FarSite(0) != nil) != strings.HasPrefix(flags, two) {
+			t.Errorf("muster init %s: only a fleet in two zones should wait for the second", flags)
 		}
 	}
 }

@@ -44,8 +44,8 @@ type manifestsCmd struct {
 	// definition is not installed. Turn it on if the cluster has the Prometheus Operator. See journal/pods.md.
 	PodMonitor bool `help:"Add a PodMonitor, for clusters that have the Prometheus Operator."`
 	// With "prefer", pods start even where three of a group must share a zone. It is off because the loss of that zone
-	// then stops the group. Choose it with fewer than three zones. See journal/manifest-rollouts.md.
-	Zones string `enum:"require,prefer" default:"require" placeholder:"require|prefer" help:"Whether a pod waits rather than be a group's third in one zone (default: require). Use prefer with fewer than three zones."`
+	// then stops the group. Choose it with one zone. See journal/manifest-rollouts.md.
+	Zones string `enum:"require,prefer" default:"require" placeholder:"require|prefer" help:"Whether a pod waits rather than be a group's third in one zone (default: require). Use prefer with one zone. For two, set pod_zones in fleet.toml."`
 
 	BackupSchedule  string   `placeholder:"CRON" help:"Add a CronJob that makes a backup on this schedule."`
 	BackupClaim     string   `placeholder:"NAME" help:"The existing PersistentVolumeClaim to which it writes."`

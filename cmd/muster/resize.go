@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,7 +146,7 @@ func (c *resizeCmd) configuration(ctx context.Context, f *fleet.Config) (*fleet.
 	case len(hosts) == 0:
 		hosts = f.Hosts()
 	case !c.AllowCrowding:
-		if err := cmp.Or(fleet.CheckSpread(hosts), fleet.CheckZoneLoss(hosts, f.Hosts())); err != nil {
+		if err := f.Crossing().CheckLayout(0, hosts, f.Hosts()); err != nil {
 			return nil, fmt.Errorf("%w, or pass --allow-crowding", err)
 		}
 	}

@@ -57,7 +57,7 @@ func (c *siteStatusCmd) Run(ctx context.Context, parent *siteCmd, f *fleet.Confi
 	} else {
 		sites.PrintCosts(printer(), costs)
 	}
-	return errors.Join(err, sites.CheckSpread(costs))
+	return errors.Join(err, layout.CheckSpread())
 }
 
 // siteFlags are those of the commands that change a site's state.

@@ -234,7 +234,7 @@ func TestAZoneThatIsGoneForGoodIsRebuiltWithNewHosts(t *testing.T) {
 }
 
 func TestNoStatusPassesALayoutInWhichOneZoneHasAMajority(t *testing.T) {
-	deploy(t, 1, fiveHosts, func(s *scene) {
+	deployBy(t, 1, func(f *rig.Fleet) *rig.Zones { return f.Deploy(fiveHosts, "--second-site", "async") }, func(s *scene) {
 		s.MustRun("host", "remove", "--allow-crowding", s.In("north")[0])
 		s.MustFail("has a majority of the voters of 1", "site", "status")
 		s.MustFail("third zone", "status", "--wait", "1ms", "--only", "placement")

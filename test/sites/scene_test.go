@@ -33,8 +33,12 @@ type scene struct {
 
 // deploy runs a test's body on a fleet with a host in each of some zones.
 func deploy(t *testing.T, groups int, zones []string, body func(*scene)) {
+	deployBy(t, groups, func(f *rig.Fleet) *rig.Zones { return f.Deploy(zones) }, body)
+}
+
+func deployBy(t *testing.T, groups int, start func(*rig.Fleet) *rig.Zones, body func(*scene)) {
 	rigtest.OnNetwork(t, rig.Options{Groups: groups}, func(f *rig.Fleet) {
-		s := &scene{f.Deploy(zones), t}
+		s := &scene{start(f), t}
 		defer func() {
 			if err := s.Close(); err != nil {
 				t.Error(err)

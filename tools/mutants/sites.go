@@ -28,7 +28,7 @@ var siteMutants = []mutant{
 		{"operate/sites/standins.go", "s.Voter.In(site) && !l.isLost(s.Voter)", "false"},
 	}},
 	{"a site's stand-ins outnumber a group's own slots", "operate/sites.TestAGroupThatHasLostItsMajorityGetsNoStandIn", []edit{
-		{"operate/sites/standins.go", " || l.slotsLeft(g) < roster.Quorum", ""},
+		{"operate/sites/standins.go", " || l.isBeyondHelp(g)", ""},
 	}},
 	{"a site's loss leaves a host that cannot be spared", "operate/sites.TestAfterAnyZoneIsLostEveryGroupCanSpareAnyHost", []edit{
 		{"operate/sites/standins.go", "len(voters)-sameHost", "len(voters)-min(sameHost, 1)"},

@@ -21,6 +21,15 @@ var twoSiteMutants = []mutant{
 	{"a leader that is cut from the far site stays", "TestALeaderThatAloneIsCutFromTheWestYields", []edit{
 		{farFile, "if l.missesFarSite() && ", "if false && "},
 	}},
+	{"a stand-in uncrosses a witness", "operate/sites.TestAStandInKeepsTheCrossing", []edit{
+		{"operate/sites/standins.go", "p.Crossing.Has(home) && ", "false && "},
+	}},
+	{"a rebalance leaves two zones uncrossed", "config/fleet.TestRebalanceCrossesAnyFleetInTwoZones", []edit{
+		{"config/fleet/relocate.go", "		p.cross()\n", ""},
+	}},
+	{"notes wait for a site that is marked lost", "config/fleet.TestOnlyACrossedGroupWithAFarPlaceInServiceWaitsForIt", []edit{
+		{"config/fleet/twosites.go", " && c.Sites.Of(h) != Lost", ""},
+	}},
 	{"an answer is held no longer for slow far disks", "TestSlowDisksInTheWestStillSaveLargeWrites", []edit{
 		{"tuning/timers/far.go", "wait.at += 3 * f.took", ""},
 	}},

@@ -64,5 +64,5 @@ func (c *Config) LastingZoneOf(machine string) string {
 // machine returns the machine behind the host of an address, which for a pod is its node.
 func (c *Config) machine(host string) Host {
 	name := cmp.Or(c.nodes[host], host)
-	return Host{name, c.ZoneOf(name)}
+	return Host{name, cmp.Or(c.ZoneOf(name), c.pinnedZoneAt(host))}
 }

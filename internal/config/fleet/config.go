@@ -91,8 +91,10 @@ type Config struct {
 	AcceptsSharing bool `toml:"-"`
 	// SecondHomes has, by Voter.String, the addresses to which slots are moving. See homes.go.
 	SecondHomes map[string]string `toml:"second_homes"`
-	// Zones lists each zone's machines. A voter uses it only to choose who should lead.
+	// Zones lists each zone's machines. A voter uses it to choose who should lead, and to tell its far voters.
 	Zones map[string][]string `toml:"zones"`
+	// PodZones names the two zones of a fleet on Kubernetes that has no more. See twosites.go.
+	PodZones []string `toml:"pod_zones"`
 	// Sites has the zones and hosts that are drained or lost. See sites.go.
 	Sites Sites `toml:"sites"`
 	// KeyHomes says, by name, which zones lead which hash slots. See keyhomes.go.
@@ -185,7 +187,7 @@ func (c *Config) check() error {
 	if err := c.checkAddresses(); err != nil {
 		return err
 	}
-	return cmp.Or(c.checkSites(), c.checkKeyHomes(), c.checkSecondHomes())
+	return cmp.Or(c.checkPodZones(), c.checkSites(), c.checkKeyHomes(), c.checkSecondHomes())
 }
 
 // CheckGroups returns an error unless a fleet can have so many groups.

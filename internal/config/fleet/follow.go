@@ -122,7 +122,7 @@ func (cr *Credentials) RereadLayout() *Layout {
 		return old
 	}
 	if l.Digest != old.Digest || l.RollCall != old.RollCall || l.UnmarkedWrites != old.UnmarkedWrites || l.AcceptsSharing != old.AcceptsSharing ||
-		l.renderZones() != old.renderZones() ||
+		l.renderZones() != old.renderZones() || l.renderTwoSites() != old.renderTwoSites() ||
 		!slices.Equal(l.HintKey, old.HintKey) || !l.ChangingSince.Equal(old.ChangingSince) {
 		f.current.Store(l)
 	}
@@ -200,7 +200,7 @@ func (cr *Credentials) AwaitingRestart() (names []string) {
 	now := cmp.Or(f.settings, &cr.fleet.Settings).byName()
 	f.mu.Unlock()
 	for name, was := range cr.fleet.Settings.byName() {
-		if was != now[name] && name != "unmarked_writes" && name != "witnesses" && name != "roll_call" {
+		if was != now[name] && name != "unmarked_writes" && name != "witnesses" && name != "roll_call" && name != "second_site" {
 			names = append(names, name)
 		}
 	}

@@ -32,6 +32,8 @@ type Options struct {
 	// WitnessHosts and WitnessVoters do the same for the witnesses. The first defaults to Hosts.
 	WitnessHosts  []Host
 	WitnessVoters [][]string
+	// PodZones is for Voters that are pods. See [Config.PodZones].
+	PodZones []string
 	// AcceptsSharing lets the witnesses share several hosts with the data groups.
 	AcceptsSharing bool
 	// WitnessPairs is how many pairs share the groups, or with one witness to a group how many of those. It defaults to one for each 40.
@@ -74,7 +76,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 	}
 	c := &Config{
 		Dir: dir, Format: format, Name: "fleet-" + strings.ToLower(rand.Text()[:nameEntropy]),
-		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters, WitnessVoters: o.WitnessVoters,
+		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters, WitnessVoters: o.WitnessVoters, PodZones: o.PodZones,
 	}
 	c.Settings.fillDefaults()
 	if len(o.Hosts) == 0 {
@@ -89,16 +91,24 @@ func (o Options) Draft(dir string) (*Config, error) {
 		}
 	}
 	c.AcceptsSharing = o.AcceptsSharing && c.HasWitnesses() && len(c.WitnessHosts) == 0
+	x := o.Crossing()
+	if x.Exists() || len(o.PodZones) > 0 {
+		c.SecondSite = cmp.Or(c.SecondSite, "sync")
+	}
 	if c.Voters == nil && CheckGroups(c.Groups) == nil {
-		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
+		c.Voters = x.placeAfter(nil, o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
 		if c.HasWitnesses() && c.Settings.check() == nil {
-			c.WitnessVoters = PlaceWitnesses(o.WitnessCount(), o.WitnessHosts, cmp.Or(o.BasePort, DefaultBasePort))
+			c.WitnessVoters = x.placeWitnesses(o.WitnessCount(), o.WitnessHosts, cmp.Or(o.BasePort, DefaultBasePort))
 			if o.BasePort >= firstUnprivilegedPort && slices.ContainsFunc(slices.Concat(c.WitnessVoters...), isPrivileged) {
 				return nil, fmt.Errorf("the witnesses take the ports below the base port, and would need some below %d: give a higher --base-port", firstUnprivilegedPort)
 			}
 		}
 	}
-	return c.withZones(slices.Concat(o.Hosts, o.WitnessHosts)...)
+	c, err := c.withZones(slices.Concat(o.Hosts, o.WitnessHosts)...)
+	if err != nil {
+		return nil, err
+	}
+	return c, c.CheckFenced()
 }
 
 const configText = `# A Muster fleet. "muster apply" publishes an edit, and voters read settings when they start.
@@ -161,7 +171,7 @@ func (c *Config) render() []byte {
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderWitnesses() + c.renderVolume() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines())
+	b.WriteString("]\n" + c.renderWitnesses() + c.renderVolume() + c.renderTwoSites() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines())
 	return b.Bytes()
 }
 

@@ -103,12 +103,12 @@ func CheckZoneLoss(hosts, others []Host) error {
 // Place gives every voter an address. It spreads each group over as many hosts
 // and zones as there are, and voters and preferred leaders evenly over the hosts.
 func Place(groups int, hosts []Host, basePort int) [][]string {
-	return placeAfter(nil, groups, hosts, basePort)
+	return Crossing{}.placeAfter(nil, groups, hosts, basePort)
 }
 
 // placeAfter adds rows to those of some groups that have been placed, until there
 // are so many groups. With the same hosts, it gives what Place would have given.
-func placeAfter(placed [][]string, groups int, hosts []Host, basePort int) [][]string {
+func (x Crossing) placeAfter(placed [][]string, groups int, hosts []Host, basePort int) [][]string {
 	sites, byName := make([]*site, len(hosts)), map[string]*site{}
 	for i, h := range hosts {
 		sites[i] = &site{Host: h, nextPort: basePort, inCommon: map[*site]int{}, successions: map[*site]int{}}
@@ -122,10 +122,10 @@ func placeAfter(placed [][]string, groups int, hosts []Host, basePort int) [][]s
 			s.nextPort, chosen = max(s.nextPort, port+PortsPerVoter), s.join(chosen)
 		}
 	}
-	share, voters := zoneShare(hosts), slices.Clone(placed)
+	limit, voters := x.zoneLimit(0, hosts), slices.Clone(placed)
 	for group := len(placed); group < groups; group++ {
 		var bySlot [Slots]*site
-		for rank, s := range placeGroup(sites, share) {
+		for rank, s := range placeGroup(sites, x.over(hosts), limit) {
 			bySlot[slotOfRank(group, rank)] = s
 		}
 		var addrs []string
@@ -147,14 +147,14 @@ type site struct {
 }
 
 // placeGroup returns the hosts of one more group, the best leader first.
-func placeGroup(sites []*site, zoneShare int) []*site {
+func placeGroup(sites []*site, x Crossing, zoneLimit func(string) int) []*site {
 	leader := slices.MinFunc(sites, func(a, b *site) int {
 		return cmp.Or(a.leaders-b.leaders, a.voters-b.voters)
 	})
 	chosen := leader.join(nil)
 	for len(chosen) < Slots {
 		next := slices.MinFunc(sites, func(a, b *site) int {
-			costA, costB := a.cost(chosen, zoneShare), b.cost(chosen, zoneShare)
+			costA, costB := a.cost(chosen, x, zoneLimit(a.Zone)), b.cost(chosen, x, zoneLimit(b.Zone))
 			return slices.Compare(costA[:], costB[:])
 		})
 		chosen = next.join(chosen)
@@ -179,7 +179,7 @@ func (s *site) join(chosen []*site) []*site {
 }
 
 // cost ranks s as the next host of a group, the gravest objection first.
-func (s *site) cost(chosen []*site, zoneShare int) [6]int {
+func (s *site) cost(chosen []*site, x Crossing, zoneLimit int) [7]int {
 	var sameHost, sameZone, groupsInCommon, inherits int
 	for _, other := range chosen {
 		if other == s {
@@ -194,5 +194,5 @@ func (s *site) cost(chosen []*site, zoneShare int) [6]int {
 	if len(chosen) == 1 { // s would lead once the first has failed
 		inherits = chosen[0].successions[s]
 	}
-	return [...]int{sameHost, sameZone / zoneShare, inherits, sameZone, s.voters, groupsInCommon}
+	return [...]int{x.breach(sameZone / zoneLimit), sameHost, sameZone / zoneLimit, inherits, sameZone, s.voters, groupsInCommon}
 }

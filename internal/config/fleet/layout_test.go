@@ -76,8 +76,18 @@ func checkBalance(t *testing.T, c *Config, hosts []Host) {
 		}
 		voters[host]++
 	}
-	if n := spread(hosts, voters); n > 2 {
-		t.Errorf("hosts differ by %d voters", n)
+	peers := map[string][]Host{}
+	for _, h := range hosts {
+		zone := ""
+		if c.Crossing().Exists() { // each zone has its own share of the voters
+			zone = h.Zone
+		}
+		peers[zone] = append(peers[zone], h)
+	}
+	for _, alike := range peers {
+		if n := spread(alike, voters); n > 2 {
+			t.Errorf("hosts differ by %d voters", n)
+		}
 	}
 	if n := spread(hosts, leaders(c, "")); n > 1 {
 		t.Errorf("hosts differ by %d leaders", n)

@@ -47,7 +47,11 @@ func (c *Config) Preference(group int) [Slots]int {
 
 // witnessLead returns the zones that should lead witness w. A pair is led from the two zones in service
 // that lead most hash slots, so that their groups' notes cross between sites only once.
+// In a crossed fleet both are led from their majority, for the same reason.
 func (c *Config) witnessLead(w int) (zones []string) {
+	if x := c.Crossing(); x.Exists() {
+		return []string{x.Second, x.First}
+	}
 	led := map[string]int{}
 	for _, name := range c.HomeNames() {
 		hashSlots := c.KeyHomes[name].Range().Len()

@@ -31,7 +31,7 @@ func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 	}
 	rows := slices.Clone(c.WitnessVoters)
 	for w := len(rows); w < c.WitnessesFor(c.Groups); w++ {
-		partner = chooseWitnessHosts(hosts, partner[len(partner)-w%2*Slots:], voters, leaders)
+		partner = c.Crossing().over(hosts).chooseWitnessHosts(hosts, partner[len(partner)-w%2*Slots:], voters, leaders)
 		row := make([]string, Slots)
 		for slot := range row {
 			h := partner[rankOf(Voter{witness.Group(w), slot})]

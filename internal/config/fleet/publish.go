@@ -203,7 +203,8 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 	}
 	delete(edits, configFile)
 	o.Show(Difference{string(before), string(d.files[configFile]), slices.Sorted(maps.Keys(edits)), conflicts})
-	return cmp.Or(err, published.checkEdit(edited), d.checkHosts(published, edited, o.Force), published.checkKeyHomesEdit(edited, o.Force))
+	return cmp.Or(err, published.checkEdit(edited), d.checkHosts(published, edited, o.Force),
+		published.checkKeyHomesEdit(edited, o.Force), published.checkCrossingEdit(edited, o.Force))
 }
 
 // checkHosts returns an error if an edit moves a voter to a host with no key, or unless forced, puts a group at risk.

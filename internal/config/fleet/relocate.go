@@ -55,13 +55,14 @@ func (p *planner) evacuate(leaving []string, allowCrowding bool) error {
 	return fmt.Errorf("no %s is left for %v that would let its group survive the loss of a host or a zone", kind, p.voters[i])
 }
 
-// Rebalance plans the moves that take the witnesses to their own hosts, spread crowded groups, part the witnesses of each pair,
-// and then even out the preferred leaders and the voters over the given hosts. No move leaves its group more crowded than it was.
+// Rebalance plans the moves that take the witnesses to their own hosts, cross a fleet in two zones, spread crowded groups, part the witnesses of each pair,
+// and then even out the preferred leaders and the voters over the given hosts. Only to cross it does a move crowd a group.
 func (c *Config) Rebalance(hosts []Host) (moves []Relocation) {
 	for _, p := range c.planners(hosts) {
 		for moved := true; moved; {
 			moved = p.moveEach(func(v Voter, to *place) bool { return !c.MayRun(p.at[v].Name, v.Group) && p.harmless(v, to) })
 		}
+		p.cross()
 		p.moveEach(func(v Voter, to *place) bool {
 			return p.harmless(v, to) && p.crowding(v, to) != p.crowding(v, p.at[v])
 		})
@@ -76,6 +77,16 @@ func (c *Config) Rebalance(hosts []Host) (moves []Relocation) {
 		moves = append(moves, p.moves...)
 	}
 	return moves
+}
+
+// cross gives each of two zones its share, even if a host must take a second voter for that. The preferred leaders move last.
+func (p *planner) cross() {
+	for rank := Slots - 1; rank >= 0 && p.crossing.Exists(); rank-- {
+		p.moveEach(func(v Voter, to *place) bool {
+			then := p.crowding(v, to)
+			return rankOf(v) == rank && then.zone < p.crowding(v, p.at[v]).zone && then.host < Spare
+		})
+	}
 }
 
 // CanPartWitnesses reports whether Rebalance would have the witnesses of some pair share less.
@@ -114,11 +125,13 @@ const (
 // it goes, so to move a preferred leader's slot is to move the work of leading.
 type planner struct {
 	*Config
-	groups    []int
-	voters    []Voter // of those groups
-	targets   []*place
-	at        map[Voter]*place
-	zoneLimit int
+	groups  []int
+	voters  []Voter // of those groups
+	targets []*place
+	at      map[Voter]*place
+	// crossing is set if the targets are in just its zones.
+	crossing  Crossing
+	zoneLimit func(zone string) int
 	moves     []Relocation
 }
 
@@ -140,13 +153,15 @@ func (c *Config) planners(hosts []Host) []*planner {
 
 // newPlanner is for some groups of one kind, and uses those of the hosts that may run them.
 func newPlanner(c *Config, groups []int, hosts []Host) *planner {
-	p := &planner{Config: c, groups: groups, at: map[Voter]*place{}, zoneLimit: Slots}
+	p := &planner{Config: c, groups: groups, at: map[Voter]*place{}, zoneLimit: func(string) int { return Slots }}
+	x := c.crossingWith(hosts)
 	for _, group := range groups {
 		p.voters = slices.AppendSeq(p.voters, VotersOf(group, group+1))
 	}
 	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return len(groups) == 0 || !c.MayRun(h.Name, groups[0]) })
 	if len(hosts) > 0 {
-		p.zoneLimit = max(Spare, zoneShare(hosts))
+		limit := x.zoneLimit(groups[0], hosts)
+		p.crossing, p.zoneLimit = x.over(hosts), func(zone string) int { return max(Spare, limit(zone)) }
 	}
 	places := map[string]*place{}
 	find := func(name string) *place {
@@ -198,7 +213,7 @@ func (p *planner) crowding(v Voter, to *place) (c crowding) {
 			c.zone++
 		}
 	}
-	c.zone = max(0, c.zone+1-p.zoneLimit)
+	c.zone = max(0, c.zone+1-p.zoneLimit(to.Zone))
 	return c
 }
 
@@ -257,7 +272,7 @@ func (p *planner) moveEach(allowed func(Voter, *place) bool) bool {
 				if rank == 0 {
 					slices.Reverse(load)
 				}
-				return slices.Concat([]int{c.host, c.zone}, shared[:], load)
+				return slices.Concat([]int{p.crossing.breach(c.zone), c.host, c.zone}, shared[:], load)
 			}
 			choices := slices.DeleteFunc(slices.Clone(p.targets), func(to *place) bool { return !allowed(v, to) })
 			if len(choices) > 0 {

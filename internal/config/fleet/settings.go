@@ -51,6 +51,10 @@ type Settings struct {
 	RoundIntervalMS int64  `toml:"round_interval_ms"`
 	SuspectAfterMS  int64  `toml:"suspect_after_ms"`
 	IDWindowSeconds int64  `toml:"id_window_seconds"`
+	// With "async", a fleet in two zones is laid out like any other, so a write need not cross between them, and a group outlives
+	// the zone that lacks its majority and its witnesses'. It is off because the other zone's loss can then take saved
+	// writes along. Choose it only for sessions that can be made again. Empty means "sync". See journal/two-sites.md.
+	SecondSite string `toml:"second_site"`
 	// VolumeGiB is the size of a data voter's volume on Kubernetes. It is written down because a StatefulSet's cannot change.
 	VolumeGiB int64 `toml:"volume_gib"`
 	// UnmarkedWrites is in the files of fleets that have no witnesses yet. See [Config.WaivesMarks].
@@ -74,10 +78,10 @@ func (s Settings) byName() map[string]any {
 //
 // That saves a `recover` where addresses vanish with their pods. It is off because three copies could then become ready beside
 // three paused originals, though no write would be lost. Turn it on if the network gives no evidence of death. See journal/witness-founding.md.
-func (s Settings) FencedRollCall() bool { return s.RollCall == "fenced" }
+func (c *Config) FencedRollCall() bool { return c.RollCall == "fenced" && !c.LacksThirdSite() }
 
 func (s Settings) checkFenced() error {
-	if s.FencedRollCall() && s.Witnesses == 0 {
+	if s.RollCall == "fenced" && s.Witnesses == 0 {
 		return errors.New(`roll_call = "fenced" needs witnesses to do the fencing, and this fleet has none: use "auto"`)
 	}
 	return nil
@@ -171,6 +175,7 @@ func (s Settings) check() error {
 		between("witnesses", cmp.Or(s.Witnesses, DefaultWitnesses), 1, witness.MaxList),
 		oneOf("roll_call", s.RollCall, "auto", "manual", "fenced"),
 		s.checkFenced(),
+		oneOf("second_site", cmp.Or(s.SecondSite, "sync"), "sync", "async"),
 		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),
 		oneOf("client_tls", s.ClientTLS, "auto", "required", "off"),
 		oneOf("client_password", s.ClientPassword, "auto", "required", "off"),

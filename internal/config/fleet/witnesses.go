@@ -115,14 +115,18 @@ func (o Options) MostWitnessPairs() int {
 
 // PlaceWitnesses gives the voters of so many witnesses their addresses. On each host their ports
 // go down from the base port, so that those of the data groups do not depend on them.
-func PlaceWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
+func PlaceWitnesses(count int, hosts []Host, basePort int) [][]string {
+	return Crossing{}.placeWitnesses(count, hosts, basePort)
+}
+
+func (x Crossing) placeWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
 	voters, leaders := map[Host]int{}, map[Host]int{}
 	var partner []Host
 	for w := range count {
 		if w%2 == 0 {
 			partner = nil
 		}
-		chosen := chooseWitnessHosts(hosts, partner, voters, leaders)
+		chosen := x.over(hosts).chooseWitnessHosts(hosts, partner, voters, leaders)
 		var bySlot [Slots]Host
 		for rank, h := range chosen {
 			bySlot[slotOfRank(witness.Group(w), rank)] = h
@@ -151,8 +155,8 @@ func witnessCeiling(basePort int) int {
 // chooseWitnessHosts returns the hosts of one witness, the best leader first. It is spread as a data group is. Beyond that it
 // shares no host with its partner, leads from another zone, and has its fewest voters in another, so that few faults stop both.
 // A leader sends four copies of all that its groups write, so leaders are spread too. It counts the new one in leaders.
-func chooseWitnessHosts(hosts, partner []Host, voters, leaders map[Host]int) (chosen []Host) {
-	share := zoneShare(hosts)
+func (x Crossing) chooseWitnessHosts(hosts, partner []Host, voters, leaders map[Host]int) (chosen []Host) {
+	limit := x.zoneLimit(witness.Group(0), hosts)
 	objections := func(h Host) []int {
 		sameHost, sameZone := CountNear(h, chosen)
 		partnersHost, partnersZone := CountNear(h, partner)
@@ -160,8 +164,12 @@ func chooseWitnessHosts(hosts, partner []Host, voters, leaders map[Host]int) (ch
 		if len(chosen) == 0 {
 			_, leadersZone = CountNear(h, partner[:min(len(partner), 1)])
 			leads = leaders[h]
+			if x.Exists() { // both are led from their majority
+				leadersZone = -x.Share(witness.Group(0), h.Zone)
+			}
 		}
-		return []int{sameHost, sameZone / share, leadersZone, partnersHost, leads, sameZone + partnersZone, voters[h]}
+		excess := sameZone / limit(h.Zone)
+		return []int{x.breach(excess), sameHost, excess, leadersZone, partnersHost, leads, sameZone + partnersZone, voters[h]}
 	}
 	for len(chosen) < Slots {
 		chosen = append(chosen, slices.MinFunc(hosts, func(a, b Host) int { return slices.Compare(objections(a), objections(b)) }))

@@ -36,7 +36,9 @@ func (f *Fleet) Deploy(zones []string, initFlags ...string) *Zones {
 		z.Up(host, "--join", f.Config.JoinPath(host))
 	}
 	f.MustRun("form", "--timeout", f.Patience.String())
-	z.Settle()
+	if !slices.Contains(initFlags, "--allow-crowding") { // such a fleet never passes every check
+		z.Settle()
+	}
 	return z
 }
 

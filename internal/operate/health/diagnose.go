@@ -96,6 +96,8 @@ func groupProblem(c *admin.Client, g *admin.Group, witnesses ...*admin.Group) ad
 	case g.Health == admin.Unformed:
 		p.What, p.Advice, p.Command = "it has not been formed", "If the fleet is new:", c.Command("form", "")
 		return p.OrMany("groups have not been formed")
+	case g.Leader() != nil && g.Leader().Status.SecondSite == voter.LacksFarVoter:
+		return farProblem(c, g)
 	case g.AwaitedWitnesses() != "":
 		return unwitnessedProblem(c, g)
 	case g.DeadEnd != "":

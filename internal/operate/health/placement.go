@@ -11,7 +11,7 @@ import (
 )
 
 // placement judges where the voters run now, whatever fleet.toml says. It gives no verdict on a fleet with fewer
-// than three hosts, and passes none with only one zone. A fleet with two zones fails, since one of them has a majority.
+// than three hosts, and passes none with only one zone. One of two zones has a majority, so such a fleet must be crossed.
 func (in *inspection) placement() (Result, []admin.Problem) {
 	hosts, zones := map[string]bool{}, map[string]bool{}
 	for zone, machines := range in.Config.Zones {
@@ -30,12 +30,21 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 		return Unknown, nil
 	}
 	var problems []admin.Problem
+	x := in.Config.Crossing()
+	isCrossed := x.Exists() && !slices.ContainsFunc(in.Config.Destinations(), func(h fleet.Host) bool {
+		return in.Config.MayRun(h.Name, 0) && h.Zone != "" && !x.Has(h.Zone) // so a rebalance would spread the groups over three
+	})
+	if isCrossed && in.Config.CheckNoneLost() != nil {
+		return Unknown, nil
+	} else if isCrossed {
+		problems = in.crossing(x)
+	}
 	for _, g := range in.everyGroup() {
 		found := crowding(g, "host", func(p admin.Process) string { return p.Machine })
-		if len(found) == 0 && len(zones) > 1 && !in.Config.IsScheduled() { // a pod may have moved to a node that no zone lists
+		if len(found) == 0 && !isCrossed && len(zones) > 1 && !in.Config.IsScheduled() { // a pod may have moved to a node that no zone lists
 			found = crowding(g, "zone", func(p admin.Process) string { return p.Zone })
 		}
-		if len(found) > 0 && len(zones) == 2 {
+		if len(found) > 0 && !isCrossed && len(zones) == 2 {
 			found[0].Advice = "Add a host in a third zone, with `muster host add`, and run `muster rebalance`."
 			found[0].Many.Advice = found[0].Advice
 		}

@@ -20,5 +20,5 @@ func (in *inspection) sites() (result Result, problems []admin.Problem) {
 			Advice: "To let it lead again:", Command: in.Command("site return", "%s", site),
 		})
 	}
-	return result, problems
+	return result, append(problems, in.twoSiteProblems()...)
 }

@@ -46,6 +46,8 @@ type Options struct {
 
 	// LooseZones only prefers to spread a group over zones. Otherwise no zone may have three of its voters.
 	LooseZones bool
+	// pinnedZone is [fleet.Config.PinnedZone], which takes the place of either.
+	pinnedZone func(fleet.Voter) string
 
 	// BackupSchedule, if set, is a cron schedule on which backups go to the PersistentVolumeClaim BackupClaim.
 	// They are encrypted for BackupRecipients, and the newest BackupKeep are kept.
@@ -78,15 +80,20 @@ func (o Options) OnPodNetwork(p pod) bool { return o.PodNetwork && !p.IsWitness(
 // A nodeRule has the fields of Kubernetes' NodeSelectorRequirement, with one value.
 type nodeRule struct{ Key, Operator, Value string }
 
-// NodeRule keeps a voter on the witnesses' nodes, or off them. It is nil if they have none.
-func (o Options) NodeRule(p pod) *nodeRule {
-	label, value, found := strings.Cut(o.WitnessNodes, "=")
-	if !found {
-		return nil
-	} else if p.IsWitness() {
-		return &nodeRule{label, "In", value}
+// Zone is the one to which a pod is pinned, if any.
+func (o Options) Zone(p pod) string { return o.pinnedZone(p.Voter) }
+
+// NodeRules keep a voter on the witnesses' nodes or off them, if they have any, and in its Zone.
+func (o Options) NodeRules(p pod) (rules []nodeRule) {
+	if label, value, found := strings.Cut(o.WitnessNodes, "="); found && p.IsWitness() {
+		rules = append(rules, nodeRule{label, "In", value})
+	} else if found {
+		rules = append(rules, nodeRule{label, "NotIn", value})
 	}
-	return &nodeRule{label, "NotIn", value}
+	if zone := o.Zone(p); zone != "" {
+		rules = append(rules, nodeRule{zoneLabel, "In", zone})
+	}
+	return rules
 }
 
 // checkSharing requires that no restore of the groups' nodes or volumes takes the witnesses along, unless the operator has accepted that.

@@ -92,7 +92,29 @@ func (c *Cluster) standInFrom(set object, v fleet.Voter) object {
 		}
 	}
 	c.confine(podSpec, p, c.config.HostAt(addr).Zone)
+	if len(c.config.PodZones) > 0 {
+		repin(podSpec, c.config.HostAt(addr).Zone)
+	}
 	return set
+}
+
+// repin changes the zone to which the manifests have pinned a pod.
+func repin(podSpec object, zone string) {
+	required := field(podSpec, "affinity", "nodeAffinity", "requiredDuringSchedulingIgnoredDuringExecution")
+	for _, term := range elements(required, "nodeSelectorTerms") {
+		for _, rule := range elements(term, "matchExpressions") {
+			if rule["key"] == zoneLabel {
+				rule["values"] = []string{zone}
+			}
+		}
+	}
+	for _, container := range elements(podSpec, "containers") {
+		for _, variable := range elements(container, "env") {
+			if variable["name"] == "MUSTER_ZONE" {
+				variable["value"] = zone
+			}
+		}
+	}
 }
 
 // confine keeps a stand-in's pod in a zone, and off the lost nodes, which Kubernetes may still think ready. The scheduler

@@ -1,14 +1,19 @@
 package kube
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"testing"
 
 	apps "k8s.io/api/apps/v1"
+	core "k8s.io/api/core/v1"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -76,5 +81,49 @@ func TestManifestsKeepWitnessesOffTheGroupsNodesAndStorageUnlessSharingIsAccepte
 		if rule.Key != "muster" || string(rule.Operator) != operator || !slices.Equal(rule.Values, []string{"witness"}) {
 			t.Errorf("%s runs where %+v", set.Name, rule)
 		}
+	}
+}
+
+func TestPodsInTwoZonesArePinnedAndAStandInLeavesALostOne(t *testing.T) {
+	options := withWitnesses(2)
+	options.PodZones = []string{"east", "west"}
+	f, err := fleet.Init(t.TempDir(), options)
+	check(t, err)
+	data, witnesses := decodeBoth(t, f, Options{})
+	pinOf := func(set *apps.StatefulSet) string {
+		pod := set.Spec.Template.Spec
+		rule := pod.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms[0].MatchExpressions[0]
+		if rule.Key != zoneLabel || rule.Operator != "In" || len(pod.TopologySpreadConstraints) > 0 ||
+			!slices.Contains(pod.Containers[0].Env, core.EnvVar{Name: "MUSTER_ZONE", Value: rule.Values[0]}) {
+			t.Errorf("%s is not just pinned, or is not told its zone: %+v", set.Name, pod)
+		}
+		return rule.Values[0]
+	}
+	eastern := map[int]int{}
+	for v := range f.Everyone() {
+		in := data
+		if witness.Is(v.Group) {
+			in = witnesses
+		}
+		zone, addr := pinOf(get[*apps.StatefulSet](in, v.String())), f.Addr(v.Group, v.Slot)
+		if zone == "east" {
+			eastern[v.Group]++
+		}
+		if !witness.Is(v.Group) && f.FarSite(v.Group)(roster.Process{Addr: addr}) != (zone == "west") {
+			t.Errorf("%v is pinned to %s, and its leader thinks otherwise", v, zone)
+		}
+	}
+	if want := map[int]int{0: 3, 1: 3, witness.Group(0): 2, witness.Group(1): 2}; !maps.Equal(eastern, want) {
+		t.Errorf("the east has %v", eastern)
+	}
+
+	c := seeing(t, &Cluster{config: f, namespace: "core"}, nodeIn("n1", "east"), nodeIn("n2", "west"), podOn("g0-s0-0", "n1"), podOn("g0-s4-0", "n2"))
+	c, err = c.changed(fleet.Sites{"east": fleet.Lost}, map[fleet.Voter]fleet.Host{firstVoter: {Name: "n2", Zone: "west"}}, nil)
+	var set object
+	var standIn apps.StatefulSet
+	check(t, err, json.Unmarshal(binfmt.JSON(get[*apps.StatefulSet](data, "g0-s0")), &set))
+	check(t, json.Unmarshal(binfmt.JSON(c.standInFrom(set, firstVoter)), &standIn))
+	if zone := pinOf(&standIn); zone != "west" {
+		t.Errorf("the stand-in is pinned to %s", zone)
 	}
 }

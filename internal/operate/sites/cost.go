@@ -73,10 +73,16 @@ func (l *Layout) CostOf(site string) Cost {
 	return c
 }
 
-// CheckSpread returns an error if some site has the homes of a majority of any group.
-func CheckSpread(costs []Cost) error {
-	for _, c := range costs {
-		if c.Majorities != (Count{}) {
+// CheckSpread returns an error if some site has the homes of a majority of any group, other than as a crossing wants.
+func (l *Layout) CheckSpread() error {
+	for _, c := range l.Costs() {
+		switch x := l.Crossing; {
+		case x.Has(c.Site) && !slices.ContainsFunc(l.Groups, func(g *Group) bool {
+			return g.count(func(s Slot) bool { return s.Home.In(c.Site) }) > x.Share(g.Number, c.Site)
+		}):
+		case x.Has(c.Site):
+			return fmt.Errorf("the fleet's two zones are not crossed, so the loss of one could lose saved writes: `muster status` says what to do")
+		case c.Majorities != (Count{}):
 			return fmt.Errorf("%s has a majority of the voters of %v, so its loss could lose saved writes: "+
 				"spread the hosts over three zones or more, and run `muster rebalance`", c.Site, c.Majorities)
 		}

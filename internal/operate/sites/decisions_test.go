@@ -26,7 +26,11 @@ func zoned(prefix string, count int) (hosts []fleet.Host) {
 
 // serving returns a healthy fleet of six groups.
 func serving(t *testing.T, hosts, witnessHosts int) *Layout {
-	c, err := fleet.Options{Groups: 6, Hosts: zoned("h", hosts), WitnessHosts: zoned("w", witnessHosts)}.Draft(t.TempDir())
+	return servingOn(t, zoned("h", hosts), zoned("w", witnessHosts))
+}
+
+func servingOn(t *testing.T, hosts, witnessHosts []fleet.Host) *Layout {
+	c, err := fleet.Options{Groups: 6, Hosts: hosts, WitnessHosts: witnessHosts}.Draft(t.TempDir())
 	require.NoError(t, err)
 	l, _, _ := (&Hosts{Config: c}).Layout(t.Context())
 	l.each(func(g *Group, slot int, s *Slot) {
@@ -220,7 +224,7 @@ func TestAZoneReturnsWithoutAHostThatIsLostInItsOwnRight(t *testing.T) {
 func TestTheCostOfAZoneAllowsForVotersThatAreDown(t *testing.T) {
 	l := serving(t, 5, 5)
 	want := Cost{Site: "z0", Places: 4, Slots: 16, Serving: 16, Leaders: Count{3, 1}, Bare: Count{6, 2}}
-	if got := l.CostOf("z0"); got != want || CheckSpread(l.Costs()) != nil {
+	if got := l.CostOf("z0"); got != want || l.CheckSpread() != nil {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 	if got := l.darken("w2", false).CostOf("z0"); got.Stopped != (Count{6, 2}) || got.Bare != (Count{}) {
@@ -309,5 +313,31 @@ func TestNoCommandWaitsForARetiredGroupThatAGrowHasYetToFormAgain(t *testing.T) 
 				t.Errorf("retired: %v, and the reason to wait is %v", isRetired, wait)
 			}
 		})
+	}
+}
+
+func inTwoZones(t *testing.T) *Layout {
+	hosts, err := fleet.ParseHosts([]string{"e0@east", "e1@east", "e2@east", "e3@east", "w0@west", "w1@west", "w2@west"})
+	require.NoError(t, err)
+	return servingOn(t, hosts, nil)
+}
+
+// A witness that has stopped needs a fifth process, and the east has an idle host for it.
+func TestAStandInKeepsTheCrossing(t *testing.T) {
+	l := inTwoZones(t).darken("w0", true).with("w0", fleet.Lost)
+	planned := l.StandIns()
+	if len(planned) == 0 || l.CheckSpread() != nil || slices.ContainsFunc(planned, func(in StandIn) bool { return in.Place.Zone != "west" }) {
+		t.Errorf("the stand-ins are %v, and the spread gives %v", planned, l.CheckSpread())
+	}
+}
+
+func TestEveryGroupAndWitnessGetsStandInsWhenOneOfTwoZonesIsLost(t *testing.T) {
+	for _, zone := range []string{"east", "west"} {
+		l := inTwoZones(t).darken(zone, true).lose(zone)
+		for _, g := range l.Groups {
+			if left := l.slotsLeft(g); left < 4 || witness.Is(g.Number) && left < fleet.Slots {
+				t.Errorf("without %s, %v has %d slots", zone, g, left)
+			}
+		}
 	}
 }

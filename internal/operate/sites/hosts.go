@@ -25,7 +25,7 @@ func (h *Hosts) Layout(context.Context) (*Layout, *fleet.Config, error) {
 			hosts = append(hosts, idle)
 		}
 	}
-	l := &Layout{Sites: c.Sites, Groups: groupsIn(c)}
+	l := &Layout{Sites: c.Sites, Crossing: c.Crossing(), Groups: groupsIn(c)}
 	for _, host := range hosts {
 		l.Places = append(l.Places, Place{host, c.MayRun(host.Name, 0), c.MayRun(host.Name, witness.Group(0))})
 	}

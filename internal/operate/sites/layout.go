@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -13,6 +14,8 @@ import (
 type Layout struct {
 	Places []Place
 	Sites  fleet.Sites
+	// Crossing is set in a fleet of two zones.
+	Crossing fleet.Crossing
 	// Groups has the witnesses first.
 	Groups []*Group
 
@@ -117,6 +120,17 @@ func (l *Layout) refuge(s Slot) Post {
 // It cannot return until its groups serve, and they may need its disks for that.
 func (l *Layout) slotsLeft(g *Group) int {
 	return g.count(func(s Slot) bool { return l.refuge(s).exists() || slices.ContainsFunc(s.posts(), Post.runs) })
+}
+
+// hasLostOneOfTwo reports whether one zone of a crossed fleet is lost. The other has every write, though it lacks some majorities.
+func (l *Layout) hasLostOneOfTwo() bool {
+	return l.Crossing.Exists() && (l.Sites[l.Crossing.First] == fleet.Lost || l.Sites[l.Crossing.Second] == fleet.Lost)
+}
+
+// isBeyondHelp reports whether a group has too few slots left to be given stand-ins.
+func (l *Layout) isBeyondHelp(g *Group) bool {
+	left := l.slotsLeft(g)
+	return left == 0 || left < roster.Quorum && !l.hasLostOneOfTwo()
 }
 
 // with returns the layout in which one site has another state.

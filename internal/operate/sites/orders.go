@@ -78,7 +78,10 @@ func (o *Operator) recover(ctx context.Context, group int) error {
 	}
 	if err != nil {
 		return err
-	} else if part := plan.Groups[0]; part.Lossy && !part.InDoubt {
+	} else if part := plan.Groups[0]; part.Lossy && !part.InDoubt && o.client.Config.Crossing().Exists() {
+		return admin.Permanent(fmt.Errorf("witness %d has lost its records with its majority. `%s` restarts the witnesses without them, "+
+			"and the groups then go on from their own disks. After that, run this again", w, o.client.Command("recover", "--all")))
+	} else if part.Lossy && !part.InDoubt {
 		return admin.Permanent(fmt.Errorf("witness %d cannot restart with its records, since it lacks three current disks whose last voters "+
 			"are accounted for. Bring a lost site back, or see `%s`", w, o.client.RecoverCommand(group)))
 	}

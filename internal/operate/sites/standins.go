@@ -52,7 +52,7 @@ func (l *Layout) isAllHeard() bool {
 
 // StandIns plans the processes that make up for the lost sites. A group gets them until it could do without any one
 // place, which as a rule takes four voters. A witness that has stopped gets one in each lost slot, since its roll call needs all five.
-// A group with fewer than three slots left gets none, since only `muster recover` can help it.
+// A group with fewer than three slots left gets none, since only `muster recover` can help it, unless one of two zones is lost.
 func (l *Layout) StandIns() (planned []StandIn) {
 	p := placer{Layout: l, load: map[string]int{}, heard: map[string]bool{}, kept: map[int][]fleet.Host{}}
 	for _, g := range l.Groups {
@@ -67,10 +67,10 @@ func (l *Layout) StandIns() (planned []StandIn) {
 		needsAll := witness.Is(g.Number) && g.Condition < Electing
 		for slot, s := range g.Slots {
 			kept := p.kept[g.Number]
-			if l.refuge(s).exists() || l.slotsLeft(g) < roster.Quorum || canSpareAnyOne(kept) && !needsAll {
+			if l.refuge(s).exists() || l.isBeyondHelp(g) || canSpareAnyOne(kept) && !needsAll {
 				continue
 			}
-			if place, found := p.choose(g); found {
+			if place, found := p.choose(g, s.Home.Zone); found {
 				p.put(g, place)
 				planned = append(planned, StandIn{g.voter(slot), place})
 			}
@@ -100,8 +100,8 @@ func (p *placer) put(g *Group, place fleet.Host) {
 	p.kept[g.Number] = append(p.kept[g.Number], place)
 }
 
-// choose returns the best place for one more of a group's voters.
-func (p *placer) choose(g *Group) (_ fleet.Host, found bool) {
+// choose returns the best place for one more of a group's voters. In a crossed fleet that is in the zone of its home, while that has any.
+func (p *placer) choose(g *Group, home string) (_ fleet.Host, found bool) {
 	var partner []fleet.Host
 	w, isWitness := witness.Of(g.Number)
 	if isWitness {
@@ -114,7 +114,7 @@ func (p *placer) choose(g *Group) (_ fleet.Host, found bool) {
 		sameHost, sameZone := fleet.CountNear(place.Host, p.kept[g.Number])
 		partnersHost, _ := fleet.CountNear(place.Host, partner)
 		return []int{
-			oneIf(!p.heard[place.Name]), sameHost / fleet.Spare, oneIf(sameZone >= fleet.Spare), sameHost,
+			oneIf(p.Crossing.Has(home) && place.Zone != home), oneIf(!p.heard[place.Name]), sameHost / fleet.Spare, oneIf(sameZone >= fleet.Spare), sameHost,
 			oneIf(p.Sites.Of(place.Host) == fleet.Drained), sameZone, partnersHost, p.load[place.Name],
 		}
 	}

@@ -48,12 +48,14 @@ func (l *Layout) nextSteps(next rule) (steps []Step, wait, hopeless error) {
 
 // NextAfterLoss is for a fleet that has its stand-ins.
 func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
-	if left := l.slotsLeft(g); left < roster.Quorum {
+	if l.isBeyondHelp(g) {
 		return Step{}, admin.Permanent(fmt.Errorf("%v has only %s outside the lost sites: bring one back, or see `muster recover`",
-			g, admin.Count(left, "slot")))
+			g, admin.Count(l.slotsLeft(g), "slot")))
 	}
 	if g.Condition < Electing && witness.Is(g.Number) && g.count(l.isStricken) > 0 {
 		return l.nextToRestart(g)
+	} else if g.Condition < Electing && g.count(func(s Slot) bool { return l.isLost(s.Home) }) >= roster.Quorum && l.hasLostOneOfTwo() {
+		return l.nextToTakeOver(g)
 	} else if g.LacksRecord {
 		return Step{}, admin.Permanent(fmt.Errorf("no witness can vouch for the disks of %v, and maybe of others. "+
 			"`muster recover --all` shows what a restart could lose. After that, run this again", g))
@@ -80,15 +82,38 @@ func (l *Layout) nextToRestart(g *Group) (Step, error) {
 			return Step{}, errSilent(g, slot, post)
 		}
 	}
+	if step, err := l.nextToWake(g); step.Action != Nothing || err != nil {
+		return step, err
+	} else if g.Condition != Latched {
+		return Step{}, errNotServing(g)
+	}
+	return Step{Recover, g.voter(0), l.refuge(g.Slots[0])}, nil
+}
+
+// nextToTakeOver is for a data group whose majority was in the lost zone. Its stand-ins are empty, so only an operator can restart it.
+func (l *Layout) nextToTakeOver(g *Group) (Step, error) {
+	if step, err := l.nextToWake(g); step.Action != Nothing || err != nil {
+		return step, err
+	} else if g.Condition != Latched || g.count(func(s Slot) bool { return l.refuge(s).runs() }) < roster.Quorum {
+		return Step{}, errNotServing(g)
+	}
+	return Step{}, admin.Permanent(fmt.Errorf("%v has lost its majority with that zone, and maybe others have. "+
+		"`muster recover --all` shows whether the other zone has every write. After that, run this again", g))
+}
+
+// nextToWake names the next process that stands by.
+func (l *Layout) nextToWake(g *Group) (Step, error) {
+	for slot, s := range g.Slots {
+		if post := l.refuge(s); post.exists() && !post.runs() {
+			return Step{}, errSilent(g, slot, post)
+		}
+	}
 	for slot, s := range g.Slots {
 		if post := l.refuge(s); post.Activity == StandingBy {
 			return Step{Wake, g.voter(slot), post}, nil
 		}
 	}
-	if g.Condition != Latched {
-		return Step{}, errNotServing(g)
-	}
-	return Step{Recover, g.voter(0), l.refuge(g.Slots[0])}, nil
+	return Step{}, nil
 }
 
 // NextToDrain only waits, since a leader hands over by itself once it reads that its site is drained.

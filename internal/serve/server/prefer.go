@@ -5,7 +5,7 @@ import (
 	"example.com/muster/internal/store/keyspace"
 )
 
-// In a fleet with homes, mostRounds may be in flight, so that even the shortest interval is kept across a round trip of 48 ms.
+// In a fleet with homes or in two zones, mostRounds may be in flight, so that even the shortest interval is kept across a round trip of 48 ms.
 // With the usual limit, a witness could begin only four in each round trip. See journal/homes.md.
 const mostRounds = 48
 
@@ -15,7 +15,7 @@ type preferredBy struct {
 	ownership *keyspace.Ownership
 }
 
-// followPreference tells the voter who should lead, whenever fleet.toml or the group's hash slots have changed. It runs in each turn.
+// followPreference tells the voter who should lead and who is far, whenever fleet.toml or the group's hash slots have changed. It runs in each turn.
 func (s *server) followPreference() {
 	by := preferredBy{s.credentials.Layout(), s.holdings.ownership}
 	if by == s.preferredBy {
@@ -28,8 +28,9 @@ func (s *server) followPreference() {
 	} else if len(by.layout.KeyHomes) > 0 {
 		hashSlots = keyspace.Even(by.layout.FirstGroups).RangesOf(s.cfg.Group)
 	}
-	if len(by.layout.KeyHomes) > 0 {
+	if len(by.layout.KeyHomes) > 0 || by.layout.Crossing().Exists() {
 		s.voter.AllowRounds(mostRounds)
 	}
+	s.voter.SetFar(by.layout.FarSite(s.cfg.Group))
 	s.voter.Prefer(by.layout.Leadership(s.cfg.Group, hashSlots), by.layout.NearWitnesses(s.cfg.Group, s.zone()))
 }

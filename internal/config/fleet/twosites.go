@@ -1,0 +1,275 @@
+package fleet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
+)
+
+// Of two zones, one has a majority of each group. Such a fleet is crossed: the first zone has three voters of every data
+// group, and the second has three of every witness. So neither can answer alone. Notes then wait for the voters outside
+// the first (see [Config.FarSite]), and each zone has all that was answered. See journal/two-sites.md.
+
+// A Crossing names the two zones. The zero value is that of any other fleet.
+type Crossing struct{ First, Second string }
+
+// Exists is false of the zero value.
+func (x Crossing) Exists() bool { return x != Crossing{} }
+
+// Has reports whether a zone is one of the two.
+func (x Crossing) Has(zone string) bool { return zone != "" && (zone == x.First || zone == x.Second) }
+
+// Share is how many voters of a data group or a witness belong in a zone.
+func (x Crossing) Share(group int, zone string) int {
+	switch {
+	case !x.Has(zone):
+		return 0
+	case (zone == x.Second) == witness.Is(group):
+		return roster.Quorum
+	}
+	return Spare
+}
+
+// over returns the crossing if some hosts are in just its two zones, and otherwise none.
+func (x Crossing) over(hosts []Host) Crossing {
+	if zones := Zones(hosts); len(zones) != 2 || zones[x.First] == 0 || zones[x.Second] == 0 {
+		return Crossing{}
+	}
+	return x
+}
+
+// zoneLimit returns the most voters of a group on some hosts that each zone should have.
+func (x Crossing) zoneLimit(group int, hosts []Host) func(zone string) int {
+	if x.over(hosts).Exists() {
+		return func(zone string) int { return max(x.Share(group, zone), Spare) }
+	}
+	share := zoneShare(hosts)
+	return func(string) int { return share }
+}
+
+// breach is the gravest objection to a host whose zone would have some voters too many. In other fleets a shared host is worse.
+func (x Crossing) breach(excess int) int {
+	if !x.Exists() {
+		return 0
+	}
+	return excess
+}
+
+// CheckHosts returns an error unless a data group or a witness can be crossed on some hosts, with a host for each voter.
+func (x Crossing) CheckHosts(group int, hosts []Host) error {
+	kind := "group"
+	if witness.Is(group) {
+		kind = "witness"
+	}
+	for _, zone := range []string{x.First, x.Second} {
+		if has, needs := Zones(hosts)[zone], x.Share(group, zone); has < needs {
+			return fmt.Errorf("in two zones, each %s has %d voters in %s, which has hosts for %d: add hosts there", kind, needs, zone, has)
+		}
+	}
+	return nil
+}
+
+// CheckLayout returns an error unless a data group or a witness on some hosts would lose no write with any host or zone.
+// The fleet's other hosts tell whether it has several zones.
+func (x Crossing) CheckLayout(group int, hosts, others []Host) error {
+	if x.Exists() && len(Zones(hosts)) < FewestDomains {
+		return x.CheckHosts(group, hosts)
+	}
+	return cmp.Or(CheckSpread(hosts), CheckZoneLoss(hosts, others))
+}
+
+// Crossing is that of a new fleet. The first zone is that of the first host, unless the hosts suit the other better.
+func (o Options) Crossing() Crossing {
+	zones := Zones(o.Hosts)
+	if len(zones) != 2 || o.SecondSite == "async" {
+		return Crossing{}
+	}
+	x := Crossing{o.Hosts[0].Zone, o.Hosts[slices.IndexFunc(o.Hosts, func(h Host) bool { return h.Zone != o.Hosts[0].Zone })].Zone}
+	witnessZones := zones
+	if len(o.WitnessHosts) > 0 {
+		witnessZones = Zones(o.WitnessHosts)
+	}
+	hostsLacking := func(x Crossing) []int {
+		return []int{
+			max(roster.Quorum-zones[x.First], 0) + max(Spare-zones[x.Second], 0),
+			max(roster.Quorum-witnessZones[x.Second], 0) + max(Spare-witnessZones[x.First], 0),
+		}
+	}
+	if other := (Crossing{x.Second, x.First}); slices.Compare(hostsLacking(other), hostsLacking(x)) < 0 {
+		return other
+	}
+	return x
+}
+
+// Crossing is how the fleet should be laid out, if its data groups are in two zones. It may not be so yet.
+func (c *Config) Crossing() Crossing { return c.crossingWith(nil) }
+
+// crossingWith is that of a fleet whose data voters are to be spread over some hosts.
+// The first zone is the one that has more of those already, so a move towards the crossing never changes it.
+func (c *Config) crossingWith(hosts []Host) Crossing {
+	if !c.mayCross() {
+		return Crossing{}
+	} else if len(c.PodZones) > 0 {
+		return Crossing{c.PodZones[0], c.PodZones[1]}
+	}
+	voters := map[string]int{}
+	for _, h := range hosts {
+		if c.MayRun(h.Name, 0) {
+			voters[h.Zone] = 0
+		}
+	}
+	othersLeave := len(voters) == 2
+	for v := range c.All() {
+		zone := c.HostAt(c.Addr(v.Group, v.Slot)).Zone
+		if _, stays := voters[zone]; stays || !othersLeave {
+			voters[zone]++
+		}
+		if len(voters) > 2 {
+			break
+		}
+	}
+	zones := slices.Sorted(maps.Keys(voters))
+	if len(zones) != 2 || zones[0] == "" {
+		return Crossing{}
+	}
+	slices.SortStableFunc(zones, func(a, b string) int { return voters[b] - voters[a] })
+	return Crossing{zones[0], zones[1]}
+}
+
+// mayCross is false of pods that are not pinned, since any restart may move them.
+func (c *Config) mayCross() bool {
+	return c.SecondSite != "async" && c.HasWitnesses() && (len(c.PodZones) > 0 || len(c.Zones) > 1 && !c.IsScheduled())
+}
+
+// majorityZone returns the zone with most of a group's homes, and their number, if that is three or more.
+func (c *Config) majorityZone(group int) (zone string, voters int) {
+	in := map[string]int{}
+	for _, addr := range c.row(group) {
+		z := c.HostAt(addr).Zone
+		in[z]++
+		if in[z] >= roster.Quorum {
+			zone, voters = z, in[z]
+		}
+	}
+	return zone, voters
+}
+
+// crossedAt returns the zone that has just three of a data group's homes, if none of its witnesses has a majority there too.
+func (c *Config) crossedAt(group int) string {
+	if !c.mayCross() || witness.Is(group) {
+		return ""
+	}
+	near, voters := c.majorityZone(group)
+	if voters != roster.Quorum || slices.ContainsFunc(c.WitnessesOf(group), func(w int) bool {
+		zone, _ := c.majorityZone(witness.Group(w))
+		return zone == near
+	}) {
+		return ""
+	}
+	return near
+}
+
+// FarSite returns what tells a crossed group's far voters, for which its notes wait. It is
+// nil for any other group, and while the operator has said that all its far places are lost.
+func (c *Config) FarSite(group int) func(roster.Process) bool {
+	near := c.crossedAt(group)
+	if near == "" {
+		return nil
+	}
+	isFar := func(h Host) bool { return h.Zone != "" && h.Zone != near }
+	known, inService := map[string]bool{}, false
+	for v := range VotersOf(group, group+1) {
+		for _, addr := range c.Homes(v) {
+			h := c.HostAt(addr)
+			known[addr], inService = isFar(h), inService || isFar(h) && c.Sites.Of(h) != Lost
+		}
+	}
+	if !inService {
+		return nil
+	}
+	return func(p roster.Process) bool {
+		far, isHome := known[p.Addr]
+		return far || !isHome && isFar(c.HostAt(p.Addr))
+	}
+}
+
+// LacksThirdSite reports whether the fleet has a crossing, and no witness's voter outside it.
+func (c *Config) LacksThirdSite() bool {
+	x := c.Crossing()
+	return x.Exists() && !slices.ContainsFunc(slices.Concat(c.WitnessVoters...), func(addr string) bool { return !x.Has(c.HostAt(addr).Zone) })
+}
+
+// ErrFencedInTwoSites says why [Config.FencedRollCall] is false in such a fleet.
+var ErrFencedInTwoSites = errors.New(`roll_call = "fenced" needs a third zone, since one of two could take over by itself while an operator keeps the other: use "auto"`)
+
+// CheckFenced returns that error if the fleet has that setting. It does not keep a voter from starting.
+func (c *Config) CheckFenced() error {
+	if c.RollCall == "fenced" && c.LacksThirdSite() {
+		return ErrFencedInTwoSites
+	}
+	return nil
+}
+
+// checkCrossingEdit returns an error if an edit brings in "fenced", or unless forced, uncrosses a group.
+func (c *Config) checkCrossingEdit(edited *Config, force bool) error {
+	if err := edited.CheckFenced(); err != nil && c.CheckFenced() == nil {
+		return err
+	}
+	for group := range min(c.Groups, edited.Groups) {
+		zone, _ := edited.majorityZone(group)
+		if !force && edited.SecondSite != "async" && zone != "" && c.crossedAt(group) != "" && edited.crossedAt(group) == "" {
+			return fmt.Errorf("group %d could then lose saved writes with zone %s: keep each voter in its zone, or pass --force", group, zone)
+		}
+	}
+	return nil
+}
+
+// PinnedZone returns the zone to which the manifests confine a slot's pod, or "".
+func (c *Config) PinnedZone(v Voter) string {
+	switch {
+	case len(c.PodZones) == 0:
+		return ""
+	case (v.Slot < roster.Quorum) == witness.Is(v.Group):
+		return c.PodZones[1]
+	}
+	return c.PodZones[0]
+}
+
+// pinnedZoneAt is PinnedZone for the host of an address. A pod is named after its slot, and a stand-in's is not.
+func (c *Config) pinnedZoneAt(host string) string {
+	if len(c.PodZones) == 0 {
+		return ""
+	}
+	pod, _, _ := strings.Cut(host, ".")
+	if v, ok := parseVoter(strings.TrimSuffix(pod, "-0")); ok && pod == v.String()+"-0" {
+		return c.PinnedZone(v)
+	}
+	return ""
+}
+
+func (c *Config) checkPodZones() error {
+	switch z := c.PodZones; {
+	case len(z) == 0:
+	case len(z) != 2 || z[0] == z[1] || slices.Contains(z, ""):
+		return fmt.Errorf(`pod_zones is %q: it must name two zones, as in ["east", "west"]`, z)
+	case !strings.HasSuffix(HostOf(c.Voters[0][0]), ".svc"):
+		return errors.New("pod_zones is only for Kubernetes: on hosts, list them under zones")
+	}
+	return nil
+}
+
+func (c *Config) renderTwoSites() (text string) {
+	if c.SecondSite != "" {
+		text = fmt.Sprintf("\n# In two zones, \"sync\" saves each write in both, and \"async\" may lose writes with one.\nsecond_site = %q\n", c.SecondSite)
+	}
+	if len(c.PodZones) > 0 {
+		text += fmt.Sprintf("\n# Three pods of each group run in the first zone, and three of each witness in the second.\npod_zones = [%s]\n", quoted(c.PodZones))
+	}
+	return text
+}

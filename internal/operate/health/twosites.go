@@ -1,0 +1,117 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
+)
+
+// crossing is the part of placement that is about the zones of a fleet in two. It names one step at a time.
+func (in *inspection) crossing(x fleet.Crossing) (problems []admin.Problem) {
+	add := func(g *admin.Group, p admin.Problem) {
+		p.Group, p.Health = g.Number, admin.Degraded
+		g.Problems, problems = append(g.Problems, p), append(problems, p)
+	}
+	for _, g := range in.everyGroup() {
+		if p := in.uncrossed(x, g); p.What != "" {
+			add(g, p)
+		}
+	}
+	if len(problems) > 0 {
+		return problems
+	}
+	for _, g := range in.Groups {
+		switch leader := g.Leader(); {
+		case admin.LowestLevel([]*admin.Group{g}) < secondSiteLevel:
+			add(g, admin.Problem{
+				What: "it could lose saved writes with zone " + x.First + ", since not every voter has been upgraded", Command: in.Command("upgrade", ""),
+			}.OrMany("groups could lose saved writes with zone "+x.First+", since not every voter has been upgraded"))
+		case leader != nil && leader.Serves() && leader.Status.SecondSite != voter.Protected:
+			add(g, admin.Problem{
+				What: "zone " + x.Second + " is not yet known to have all its writes", Advice: "That passes once a voter there has caught up, and its leader has the fleet's latest files.",
+			}.OrMany("groups are not yet known to have all their writes in zone "+x.Second))
+		}
+	}
+	return problems
+}
+
+// secondSiteLevel is the feature level of the first builds whose notes wait for a second site.
+const secondSiteLevel = session.SeventhLevel
+
+// uncrossed finds a majority in the wrong zone. A witness that is spread over three zones has none.
+func (in *inspection) uncrossed(x fleet.Crossing, g *admin.Group) admin.Problem {
+	voters := map[string]int{}
+	for _, p := range g.Slots {
+		zone := p.Zone
+		if !p.Runs() && zone == "" {
+			zone = in.Config.HostAt(p.Addr).Zone
+		}
+		voters[zone]++
+	}
+	isOverShare := func(zone string) bool { return voters[zone] > max(x.Share(g.Number, zone), fleet.Spare) }
+	if voters[""] == 0 && !slices.ContainsFunc(g.Slots[:], func(p admin.Process) bool { return isOverShare(p.Zone) }) {
+		return admin.Problem{}
+	}
+	p := admin.Problem{
+		What: fmt.Sprintf("it should have %d voters in zone %s and %d in %s, so that neither zone's loss takes saved writes along",
+			x.Share(g.Number, x.First), x.First, x.Share(g.Number, x.Second), x.Second),
+		Advice: "To move them:", Command: in.Command("rebalance", ""),
+	}
+	hosts := slices.DeleteFunc(in.Config.Destinations(), func(h fleet.Host) bool { return !in.Config.MayRun(h.Name, g.Number) })
+	switch err := x.CheckHosts(g.Number, hosts); {
+	case len(in.Config.PodZones) > 0:
+		p.Advice, p.Command = "Replace the pods with `muster upgrade --manifests`. If one then waits because its volume is in the other zone, delete its claim and the pod.", ""
+	case voters[""] > 0:
+		p.Advice, p.Command = "List every host under zones in fleet.toml.", ""
+	case err != nil && witness.Is(g.Number) && len(in.Config.WitnessHosts) > 0:
+		p.Advice = fmt.Sprintf("First, %v, with `muster host add --for-witnesses`. Then:", err)
+	case err != nil:
+		p.Advice = fmt.Sprintf("First, %v, with `muster host add`. Then:", err)
+	}
+	if g.IsWitness() {
+		return p.OrMany("witnesses lack their majority in zone " + x.Second + ", so a zone's loss could take saved writes along")
+	}
+	return p.OrMany("groups lack their majority in zone " + x.First + ", so a zone's loss could take saved writes along")
+}
+
+// twoSiteProblems names the way out if one of two zones is silent, which stops every group.
+func (in *inspection) twoSiteProblems() (problems []admin.Problem) {
+	x := in.Config.Crossing()
+	for zone := range lostZones(in.everyGroup()) {
+		if x.Has(zone) && in.Config.Sites[zone] != fleet.Lost && in.Totals.GroupsServing < len(in.Groups) {
+			problems = append(problems, admin.Problem{
+				Group: admin.WholeFleet, Health: admin.Unavailable, What: "Zone " + zone + " does not answer, and neither of two zones serves alone",
+				Advice:  "The fleet goes on by itself if it returns. To do without it, make sure that nobody is doing the opposite there, and run:",
+				Command: in.Command("site lose", "%s", zone),
+			})
+		}
+	}
+	if err := in.Config.CheckFenced(); err != nil {
+		problems = append(problems, admin.Problem{
+			Group: admin.WholeFleet, Health: admin.Healthy, What: err.Error(), Advice: "The voters do so already. Edit fleet.toml, and run:", Command: in.Command("apply", ""),
+		})
+	}
+	return problems
+}
+
+// farProblem is for a group whose leader lacks a far voter. It can refuse no claimant either, so none asks to be replaced.
+func farProblem(c *admin.Client, g *admin.Group) admin.Problem {
+	leader := g.Leader()
+	p := admin.Problem{
+		Health: g.Health, Evidence: []string{leader.Reason}, What: "its clients are not served, since no voter in its second zone stores its writes",
+		Advice: "Start its voters there, and let the others reach them. To go on without their zone or their hosts, run `muster site lose`.",
+	}
+	for _, claimant := range g.Slots {
+		if claimant.Runs() && slices.ContainsFunc(leader.Status.RefusedCopies, func(r voter.RefusedCopy) bool { return r.Boot == claimant.Status.Self.Boot }) {
+			p.Advice = fmt.Sprintf("Slot %d is not on its latest disk. Start it on that, or have it rebuilt from the other voters:", claimant.Slot)
+			p.Command = c.ReplaceCommand(g, claimant)
+			return p
+		}
+	}
+	return p.OrMany("groups serve nobody, since no voter in their second zone stores their writes")
+}
