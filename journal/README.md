@@ -68,6 +68,7 @@ and for [each series of runs](runs).
 - [rolling-restarts](rolling-restarts.md): Restarts and upgrades, without `ssh`
 - [sites](sites.md): Losing a zone, and taking it back
 - [stopping-voters](stopping-voters.md): When `muster up` may stop a voter
+- [two-sites](two-sites.md): Two sites: no saved write is lost with either
 - [witness-hosts](witness-hosts.md): Moving the witnesses' voters between hosts
 - [witnesses-beside-data](witnesses-beside-data.md): Witnesses share the groups' hosts only if an operator says so
 

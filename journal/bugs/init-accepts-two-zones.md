@@ -8,8 +8,11 @@
 
 **Fix.** In a fleet with several zones, `init` and `resize --hosts` demand three for each kind of voter, unless given `--allow-crowding`. `upgrade` and `migrate` demand three of `--witness-hosts` if the groups have three.
 
-**Not chosen.** Saving each write in both zones. A zone cannot tell the other's loss from a partition, so either it confirms writes alone, and its own loss takes them, or the loss of either zone stops every group.
+**Not chosen at first.** Saving each write in both zones. A zone cannot tell the other's loss from a partition, so either it confirms writes alone, and its own loss takes them, or the loss of either zone stops every group.
 
 **Cost.** A script that makes a fleet in two zones needs that flag. A fleet that has two already keeps the risk, and `status` fails until it has a third.
 
 **Test.** `TestInitPutsAMajorityInOneOfSeveralZonesOnlyIfToldTo`.
+
+**The second fix.** A refusal left the loss in every fleet that has only two zones. Those are now crossed, and each write is saved in both: see [the design](../two-sites.md).
+The open bug's test is now `TestTheLargerOfTwoZonesSavesNoWriteThatTheSmallerHasNotHeardOf`. `TestEachOfTwoZonesIsDestroyedInTurnAndNothingIsLost` does it to real processes.

@@ -17,7 +17,7 @@ func wantCrossed(t *testing.T, c *Config, x Crossing, when string) {
 	for v := range c.Everyone() {
 		zone, voters := c.majorityZone(v.Group)
 		if voters != x.Share(v.Group, zone) || voters != roster.Quorum {
-			t.Fatalf("%s, %v has %d of %v in %s", when, witness.GroupName(v.Group), voters, c.row(v.Group), zone)
+			t.Fatalf("[uncrossed] %s, %v has %d of %v in %s", when, witness.GroupName(v.Group), voters, c.row(v.Group), zone)
 		}
 		if witness.Is(v.Group) {
 			if leader := c.Addr(v.Group, c.Preference(v.Group)[0]); c.HostAt(leader).Zone != x.Second {
@@ -109,7 +109,7 @@ func TestOnlyACrossedGroupWithAFarPlaceInServiceWaitsForIt(t *testing.T) {
 	} {
 		for _, sites := range all {
 			if waits := c.WithSites(sites).FarSite(0) != nil; waits != want {
-				t.Errorf("with %v, its notes wait: %v", sites, waits)
+				t.Errorf("[far-site] with %v, its notes wait: %v", sites, waits)
 			}
 		}
 	}

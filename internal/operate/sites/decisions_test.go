@@ -327,7 +327,7 @@ func TestAStandInKeepsTheCrossing(t *testing.T) {
 	l := inTwoZones(t).darken("w0", true).with("w0", fleet.Lost)
 	planned := l.StandIns()
 	if len(planned) == 0 || l.CheckSpread() != nil || slices.ContainsFunc(planned, func(in StandIn) bool { return in.Place.Zone != "west" }) {
-		t.Errorf("the stand-ins are %v, and the spread gives %v", planned, l.CheckSpread())
+		t.Errorf("[uncrossed] the stand-ins are %v, and the spread gives %v", planned, l.CheckSpread())
 	}
 }
 
