@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"slices"
 
 	"example.com/muster/internal/config/fleet"
@@ -54,7 +53,7 @@ func (c *benchRunCmd) Run(ctx context.Context, config *fleet.Config) error {
 		progress = io.Discard
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Threads))
+		bench.LimitThreads(c.Pacers)
 	}
 	if c.Keep || c.PreloadOnly {
 		defer fmt.Fprintln(os.Stderr, "the sessions named bench:* stay in the fleet; a run without --keep deletes them")

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"runtime"
 	"runtime/pprof"
 	"syscall"
 	"time"
@@ -24,13 +22,14 @@ import (
 	"example.com/muster/internal/lab/bench/floor"
 	"example.com/muster/internal/lab/bench/report"
 	"example.com/muster/internal/lab/bench/target"
+	"example.com/muster/internal/lab/bench/threezones"
 	"example.com/muster/internal/lab/rig"
 )
 
 type commands struct {
 	Muster      string   `type:"existingfile" help:"The program to measure (default: build this tree's)."`
 	Fleet       int      `default:"1" help:"Groups in the fleet."`
-	MaxStoreMib int64    `help:"The fleet's max_store_mib."`
+	MaxStoreMib int64    `env:"MAX_STORE_MIB" help:"The fleet's max_store_mib."`
 	Env         []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
 	// Secure includes the cost of TLS, which a real fleet pays. It is off because a fleet on loopback needs neither. Turn
 	// it on for figures that should hold in production. See journal/standard-load.md.
@@ -38,10 +37,12 @@ type commands struct {
 	// Floor shows how much of a delay is due to the machines and the clients: in one series its write p99 was 5.3 to 7.4 ms,
 	// and Muster's 12.4 to 13.8. It is off because it does not measure Muster. Turn it on for a run to compare with. See
 	// journal/standard-load.md.
-	Floor     bool          `help:"Put one process that only answers in place of the voters."`
-	SyncDelay time.Duration `help:"Make every sync of the voters and witnesses this much longer."`
-	Cores     int           `help:"Keep this process, which is the client's, to so many cores, and the voters to the others."`
-	Pprof     string        `placeholder:"FILE" help:"Write a CPU profile of this process."`
+	Floor     bool           `help:"Put one process that only answers in place of the voters."`
+	SyncDelay time.Duration  `help:"Make every sync of the voters and witnesses this much longer."`
+	Apart     *time.Duration `help:"For load: put the fleet on six hosts in three zones, with this round trip between zones."`
+	JSON      string         `placeholder:"FILE" help:"For load and drain: also write the result as muster bench --json does."`
+	Cores     int            `help:"Keep this process, which is the client's, to so many cores, and the voters to the others."`
+	Pprof     string         `placeholder:"FILE" help:"Write a CPU profile of this process."`
 	// Quiet leaves only the results in the output. It is off because a long run would seem to hang. Turn it on in scripts.
 	// See journal/load-generator.md.
 	Quiet bool   `help:"Print no progress."`
@@ -75,6 +76,8 @@ type lab struct {
 	floor    *os.Process      // in place of the voters, if there is one
 	started  started
 	cores    int
+	zones    *rig.Zones // nil unless the fleet has some, in which case voters is empty
+	json     string
 	target   *target.Fleet // nil until there is a load
 	progress io.Writer
 }
@@ -97,9 +100,16 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Threads))
+	bench.LimitThreads(usualPacers)
 	var c commands
 	k := kong.Parse(&c)
+	var network *rig.Network
+	if c.Apart != nil {
+		if k.Command() != "load" || c.Floor || c.SyncDelay > 0 || c.Cores > 0 || len(c.Env) > 0 || c.Logs != "" {
+			k.Fatalf("--apart is only for load, without --floor, --sync-delay, --cores, --env or --logs")
+		}
+		network = threezones.Enter(rig.Program{Ctx: ctx}, *c.Apart)
+	}
 	root, err := os.MkdirTemp("", "measure-")
 	k.FatalIfErrorf(err)
 	if c.Muster == "" {
@@ -107,25 +117,12 @@ func main() {
 		k.FatalIfErrorf(rig.Build(c.Muster))
 	}
 
-	l := &lab{Program: rig.Program{Ctx: ctx, Epilogue: "the fleet's data and logs are kept in " + root}, cores: c.Cores, progress: os.Stderr}
+	l := &lab{Program: rig.Program{Ctx: ctx, Epilogue: "the fleet's data and logs are kept in " + root}, cores: c.Cores, json: c.JSON, progress: os.Stderr}
 	if c.Quiet {
 		l.progress = io.Discard
 	}
-	options := rig.Options{Binary: c.Muster, Root: root, Groups: c.Fleet, Env: c.Env, Started: l.started.add, Unenrolled: !l.knowsWitnesses(c.Muster)}
-	if c.SyncDelay > 0 {
-		l.delaySyncs(c.SyncDelay)
-	}
-	if c.Secure {
-		options.Settings = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
-	}
-	options.Settings.MaxStoreMiB = c.MaxStoreMib
-	l.Fleet = rig.New(l, options)
-	if c.Floor {
-		l.floor = l.startSelf(l.self(floorEnv + "=" + l.Config.Dir))
-		defer l.floor.Kill()
-	} else {
-		l.voters = l.Boot()
-	}
+	defer l.startFleet(&c, rig.Options{Binary: c.Muster, Root: root, Groups: c.Fleet, Env: c.Env, Started: l.started.add, Network: network})()
+	stolen := bench.WatchStealing()
 	if c.Pprof != "" {
 		file, err := os.Create(c.Pprof)
 		l.Must(err)
@@ -133,7 +130,11 @@ func main() {
 	}
 	l.Must(k.Run(l))
 	pprof.StopCPUProfile()
+	fmt.Printf("host       stole %.2f cores over the whole command\n", stolen())
 	l.Must(l.Crashes())
+	if l.zones != nil {
+		l.Must(l.zones.Close())
+	}
 	l.Close()
 	if c.Logs != "" {
 		k.FatalIfErrorf(os.CopyFS(c.Logs, os.DirFS(l.LogDir())))
@@ -141,12 +142,8 @@ func main() {
 	k.FatalIfErrorf(os.RemoveAll(root))
 }
 
-// knowsWitnesses reports whether a build of the voters can run a fleet that has them.
-func (l *lab) knowsWitnesses(program string) bool {
-	help, err := exec.CommandContext(l.Ctx, program, "serve", "--help").Output()
-	l.Must(err)
-	return bytes.Contains(help, []byte("--witness"))
-}
+// usualPacers sizes this process for the commands that offer no load.
+const usualPacers = 8
 
 // floorEnv names the fleet's folder to the process that is to be the floor.
 const floorEnv = "MEASURE_FLOOR"
@@ -197,10 +194,15 @@ func (l *lab) sleep(d time.Duration) {
 func (l *lab) store(load bench.Load) bench.Store {
 	if l.cores > 0 {
 		l.confine()
+	} else {
+		bench.LimitThreads(load.Pacers)
 	}
 	var err error
 	l.target, err = target.Dial(l.Ctx, l.Config, load)
 	l.Must(err)
+	if l.zones != nil { // its voters are not children of this process, so they are asked for their meters
+		return l.target
+	}
 	return metered{l.target, l}
 }
 
@@ -253,7 +255,15 @@ func (l *lab) printCheck(b *bench.Bench) error {
 // conclude verifies a run and prints it.
 func (l *lab) conclude(b *bench.Bench, result *report.Result) error {
 	result.Check = l.verify(b)
+	return l.show(result)
+}
+
+// show prints a result that has been verified.
+func (l *lab) show(result *report.Result) error {
 	result.Print(os.Stdout)
 	fmt.Println(l.target.Summary())
+	if l.json != "" {
+		l.Must(result.Save(l.json))
+	}
 	return result.Check.Err()
 }

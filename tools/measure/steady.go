@@ -25,9 +25,7 @@ func (c *loadCmd) Run(l *lab) error {
 	if c.Timeline {
 		result.PrintTimeline(os.Stdout)
 	}
-	result.Print(os.Stdout)
-	fmt.Println(l.target.Summary())
-	return result.Check.Err()
+	return l.show(result)
 }
 
 type ladderCmd struct {
@@ -41,8 +39,8 @@ func (c *ladderCmd) Run(l *lab) error {
 	for _, rate := range c.Rates {
 		r := l.during(b, func() {}, bench.Step{Rate: rate, Length: c.Duration})
 		s := r.Steps[0].Summary()
-		fmt.Printf("%.0f/s: write %v, read p99 %.1f ms, %d failed, %.2f+%.2f cores (the client %.1f µs a call), %d MiB, %d elections\n",
-			rate, s.Write, s.Read.P99, s.Failed, r.Voters.Cores, r.GeneratorCores, 1e6*r.GeneratorCores/r.Steps[0].Goodput(), r.Voters.MaxBytes>>20, r.Voters.Elections)
+		fmt.Printf("%.0f/s: write %v, read p99 %.1f ms, %d failed, %.2f+%.2f cores (the client %.1f µs a call), %d MiB, %d elections, %.1f cores stolen\n",
+			rate, s.Write, s.Read.P99, s.Failed, r.Voters.Cores, r.GeneratorCores, r.Steps[0].Micros(r.GeneratorCores), r.Voters.MaxBytes>>20, r.Voters.Elections, r.StolenCores)
 		if float64(s.Failed) > rate*s.Seconds/100 {
 			break
 		}

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/rig"
 )
 
@@ -53,7 +54,9 @@ func main() {
 	options.Network, err = rig.NewNetwork()
 	program.Must(err)
 	zones := rig.New(program, options).Deploy([]string{"east", "west", "north", "east", "west", "north"})
+	stolen := bench.WatchStealing()
 	scene(site{zones, program})
+	fmt.Printf("the host stole %.2f cores\n", stolen())
 	program.Must(zones.Close())
 	program.Must(os.RemoveAll(root))
 }

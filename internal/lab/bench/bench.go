@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -25,14 +26,11 @@ import (
 	"example.com/muster/internal/lab/bench/report"
 )
 
-const (
-	// maxLanes bounds the lanes of one group. Each can use about a core.
-	maxLanes = 8
-	// pacers is how many goroutines send requests.
-	pacers = 8
-	// Threads leaves some for reading replies and for the collector. More only spin.
-	Threads = pacers + 4
-)
+// processors is how many threads this process was given.
+var processors = runtime.GOMAXPROCS(0)
+
+// LimitThreads leaves this process a thread for each pacer, and some for reading replies and for the collector. More only spin.
+func LimitThreads(pacers int) { runtime.GOMAXPROCS(min(processors, pacers+4)) }
 
 // epoch is the zero of clock.
 var epoch = time.Now()
@@ -71,7 +69,7 @@ func New(store Store, load Load, progress io.Writer) (*Bench, error) {
 		}
 	}
 	b := &Bench{store: store, load: load, progress: progress, stop: make(chan struct{})}
-	lanes, clients := (maxLanes+len(load.Groups)-1)/len(load.Groups), load.ClientCount()
+	lanes, clients := (load.Pacers+len(load.Groups)-1)/len(load.Groups), load.ClientCount()
 	sharing := load.Plain && load.Clients == 0
 	if !sharing {
 		lanes = min(lanes, clients)
@@ -92,7 +90,7 @@ func New(store Store, load Load, progress io.Writer) (*Bench, error) {
 	if !load.Plain {
 		b.events = newEvents(b)
 	}
-	for first := range min(pacers, len(b.lanes)) {
+	for first := range min(load.Pacers, len(b.lanes)) {
 		b.pacers.Go(func() { b.pace(first) })
 	}
 	return b, nil
@@ -136,7 +134,7 @@ func (b *Bench) pace(first int) {
 			return
 		case <-ticker.C:
 		}
-		for i := first; i < len(b.lanes); i += pacers {
+		for i := first; i < len(b.lanes); i += b.load.Pacers {
 			b.lanes[i].tick()
 		}
 	}
@@ -184,7 +182,7 @@ func (b *Bench) Measure(ctx context.Context, start time.Time, warmup time.Durati
 	b.events.start()
 	t := newTally(&b.load, steps, b.share, clock()+time.Until(start))
 	warmup = max(0, min(warmup, time.Until(start)))
-	offered := append([]Step{{steps[0].Rate, warmup}}, steps...)
+	offered := append([]Step{{steps[0].Rate, warmup}}, withBursts(steps, b.load.Bursts)...)
 	b.eachLane(func(l *lane) {
 		l.schedule, l.samples.tally = newSchedule(offered, b.shareOf(l), t.start-warmup), t
 	})
@@ -202,7 +200,7 @@ func (b *Bench) Measure(ctx context.Context, start time.Time, warmup time.Durati
 	})
 	r := t.finish()
 	r.Load, r.Began, r.Clients = b.load.describe(), start.UTC(), b.load.ClientCount()
-	r.Voters, r.GeneratorCores, r.Packets = used.voters, used.ownCores, used.packets
+	r.Voters, r.GeneratorCores, r.StolenCores, r.Packets = used.voters, used.ownCores, used.stolenCores, used.packets
 	groups, shard := b.load.Groups, b.load.Shard
 	r.Shards = []string{fmt.Sprintf("shard %d/%d of %d groups from %d", shard.Index, shard.Of, len(groups), groups[0])}
 	return r, nil

@@ -146,6 +146,28 @@ func TestRefusalsCountAsSlow(t *testing.T) {
 	}
 }
 
+func TestSlowCreatesKeepALoadFromHolding(t *testing.T) {
+	for slowCreates, holds := range map[time.Duration]bool{0: true, 20 * time.Millisecond: false} {
+		s := run(t, &fakeStore{groups: 1, slowCreates: slowCreates}, "--sessions 1000 --duration 3s").Steps[0]
+		if s.Holds() != holds || s.Writes.Percentile(99) >= report.Target {
+			t.Errorf("with creates %v slower: %+v", slowCreates, s.Summary())
+		}
+	}
+}
+
+func TestBurstsComeOnceInTenSeconds(t *testing.T) {
+	r := run(t, &fakeStore{groups: 1}, "--plain --sessions 100 --bursts 3 --steps 2000:5500ms,2000:11500ms")
+	for i, second := range r.Timeline {
+		want := 2000.0
+		if i == 5 || i == 15 {
+			want *= 3
+		}
+		if math.Abs(float64(second.Answered)/want-1) > 0.15 {
+			t.Errorf("second %d had %d commands, want %.0f", i, second.Answered, want)
+		}
+	}
+}
+
 func TestRetriesBackOff(t *testing.T) {
 	r := run(t, &fakeStore{groups: 1, capacity: 1}, "--sessions 100 --connections 1 --rate 2000 --duration 3s")
 	if s := r.Steps[0]; s.Retries == 0 || s.Retries > 25*2000*3 {

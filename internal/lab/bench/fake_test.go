@@ -21,7 +21,8 @@ type fakeStore struct {
 	loss   float64       // each of: refused, answer lost, and request held up after its link was lost
 	// Until thaw nothing is answered, once the time is past freeze.
 	freeze, thaw time.Duration
-	capacity     int // requests a tick, beyond which they are refused; 0 for no limit
+	slowCreates  time.Duration // added to those with aliases
+	capacity     int           // requests a tick, beyond which they are refused; 0 for no limit
 
 	// The bugs that it can be given.
 	forgetsIDs, dropsWrites, fastClock, losesEvents bool
@@ -121,6 +122,8 @@ func (c *fakeClient) Send(r *Request) {
 	case luck < 3*c.loss:
 		answer(oracle.Answer{Outcome: oracle.Lost})
 		c.later(20, func() { c.apply(op) })
+	case reserves(r.Op) && c.slowCreates > 0:
+		c.events = append(c.events, event{clock() + c.slowCreates, func() { answer(c.apply(op)) }})
 	default:
 		c.later(1, func() { answer(c.apply(op)) })
 	}

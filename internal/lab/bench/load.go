@@ -42,6 +42,7 @@ type Load struct {
 	Sessions int     `default:"22500" help:"Sessions in each group."`
 	Skew     float64 `default:"0.9" help:"Zipf exponent for choosing the session to read or update; 0 is uniform."`
 	Hot      float64 `default:"0" help:"Share of operations, 0 to 1, sent to one key in each group on top of that."`
+	Bursts   float64 `default:"1" help:"Multiply the rate by this for one second in every ten."`
 
 	Reads     float64       `default:"600" help:"Weight of commands that read, against --writes."`
 	Writes    float64       `default:"250" help:"Weight of commands that write, against --reads."`
@@ -59,6 +60,7 @@ type Load struct {
 	Clients  int           `aliases:"connections" help:"How many, each calling all groups (0: ten, or one if plain)."`
 	Pipeline int           `default:"16384" help:"Most calls in progress on a connection; 1 turns pipelining off."`
 	Callers  int           `default:"4096" help:"Goroutines that call the Go client. To see it shed load, give a quarter of --max-calls or more."`
+	Pacers   int           `default:"8" help:"Goroutines that send requests when they are due. Each can send about 100,000 a second."`
 	Ballast  int           `default:"256" help:"MiB of small linked objects in the heap, as an application has."`
 	MaxCalls int           `default:"65536" help:"The Go client's bound on its calls in progress, beyond which it fails them."`
 	Tick     time.Duration `default:"1ms" help:"How often due requests are sent. The wait counts as latency."`
@@ -79,8 +81,8 @@ type Load struct {
 
 func (l *Load) check(groups int) error {
 	switch least, most := l.sizeLimits(); {
-	case l.Sessions < l.Shard.Of*maxLanes:
-		return fmt.Errorf("--sessions must be at least %d", l.Shard.Of*maxLanes)
+	case l.Sessions < l.Shard.Of*l.Pacers:
+		return fmt.Errorf("--sessions must be at least %d", l.Shard.Of*l.Pacers)
 	case l.ValueSize < least || l.ValueSize > most:
 		return fmt.Errorf("--value-size must be from %d to %d for such values", least, most)
 	case min(l.Skew, l.Reads, l.Writes, l.Updates, l.Handovers, l.Creates, l.Deletes, l.Expiries) < 0:
@@ -91,10 +93,12 @@ func (l *Load) check(groups int) error {
 		return errors.New("--hot, --lookups and --repeats must be from 0 to 1")
 	case l.Clients < 0 || l.Pipeline < 1 || l.Pipeline > maxSpan:
 		return fmt.Errorf("--clients cannot be negative, and --pipeline must be from 1 to %d", maxSpan)
-	case l.Callers < 1 || l.MaxCalls < 1 || l.Ballast < 0:
-		return errors.New("--callers and --max-calls must be positive, and --ballast cannot be negative")
+	case l.Callers < 1 || l.Pacers < 1 || l.MaxCalls < 1 || l.Ballast < 0:
+		return errors.New("--callers, --pacers and --max-calls must be positive, and --ballast cannot be negative")
 	case l.Tick <= 0 || l.TTL < time.Millisecond || l.Deadline < l.Tick || l.Deadline > maxDeadline:
 		return fmt.Errorf("--tick must be positive, --ttl at least 1ms, and --deadline from one tick to %v", maxDeadline)
+	case !(l.Bursts >= 1 && l.Bursts <= 1000):
+		return errors.New("--bursts must be from 1 to 1000")
 	case l.ReserveAhead < 0 || l.ReserveAhead > l.Deadline/2:
 		return errors.New("--reserve-ahead must be from 0 to half of --deadline")
 	case l.ReserveAhead > 0 && l.Async:
@@ -132,6 +136,9 @@ func (l *Load) writeWeights() float64 {
 func (l *Load) describe() string {
 	text := fmt.Sprintf("%d sessions each of %s, Zipf %g, %g writes to %g reads (%g updates, %g handovers, %g creates, %g deletes, %g expiries)",
 		l.Sessions, l.describeValues(), l.Skew, l.Writes, l.Reads, l.Updates, l.Handovers, l.Creates, l.Deletes, l.Expiries)
+	if l.Bursts > 1 {
+		text += fmt.Sprintf(", %g times the rate for one second in ten", l.Bursts)
+	}
 	if l.Hot > 0 {
 		text += fmt.Sprintf(", %g%% to one key", 100*l.Hot)
 	}

@@ -30,9 +30,10 @@ type meter struct {
 
 // used is what a measurement has cost.
 type used struct {
-	voters   report.Voters
-	ownCores float64
-	packets  int64 // sent by this machine
+	voters      report.Voters
+	ownCores    float64
+	stolenCores float64
+	packets     int64 // sent by this machine
 }
 
 // watch finds what is used from start until end. The voters' figures include the end of the warm-up.
@@ -46,9 +47,10 @@ func watch(ctx context.Context, store Store, groups []int, start, end time.Durat
 	metered := end - (before+clock())/2
 
 	sleepUntil(ctx, start)
-	began, ownCPU, packets := clock(), CPUTime(), PacketsSent()
+	began, ownCPU, packets, stolen := clock(), CPUTime(), PacketsSent(), WatchStealing()
 	sleepUntil(ctx, end)
 	u.ownCores, u.packets = float64(CPUTime()-ownCPU)/float64(max(clock()-began, 1)), PacketsSent()-packets
+	u.stolenCores = stolen()
 
 	sleepUntil(ctx, end+meterLag)
 	m.read(ctx)
@@ -97,6 +99,26 @@ func PacketsSent() int64 {
 	}
 	count, _ := strconv.ParseInt(strings.Fields(rows[2])[slices.Index(strings.Fields(rows[1]), "OutSegs")], 10, 64)
 	return count
+}
+
+// WatchStealing returns a function that gives the cores which a virtual machine's host has kept from it since, on average.
+func WatchStealing() func() float64 {
+	read := func() time.Duration {
+		text, _ := os.ReadFile("/proc/stat")
+		return stolenTime(string(text))
+	}
+	began, before := clock(), read()
+	return func() float64 { return float64(read()-before) / float64(max(clock()-began, 1)) }
+}
+
+// stolenTime reads the first line of /proc/stat, whose eighth number is that, in hundredths of a second.
+func stolenTime(stat string) time.Duration {
+	line, _, _ := strings.Cut(stat, "\n")
+	var ticks int64
+	if fields := strings.Fields(line); len(fields) > 8 {
+		ticks, _ = strconv.ParseInt(fields[8], 10, 64)
+	}
+	return time.Duration(ticks) * 10 * time.Millisecond
 }
 
 // CPUTime returns what this process has used.

@@ -30,3 +30,10 @@ func TestAProcessThatMissesEitherReadingIsUnmetered(t *testing.T) {
 		t.Fatalf("counted %v of %v", m.cpu, m.last)
 	}
 }
+
+func TestStolenTimeIsTheWholeMachines(t *testing.T) {
+	const stat = "cpu  1 2 3 4 5 6 7 250 9 10\ncpu0 1 2 3 4 5 6 7 100 9 10\n"
+	if got := stolenTime(stat); got != 2500*time.Millisecond || stolenTime("") != 0 {
+		t.Errorf("got %v", got)
+	}
+}

@@ -28,7 +28,7 @@ type Plan struct {
 	Steps    []Step        `xor:"rate,search" placeholder:"RATE:DURATION" help:"Offer these rates one after another, such as 50000:10s,250000:20s,50000:20s."`
 	// Search finds the peak without trials by hand. It is off because it takes many runs, and overloads the fleet. Turn it
 	// on to size a fleet that serves nobody else. See journal/load-generator.md.
-	Search  bool          `xor:"search,start" help:"Starting from --rate, find the highest rate with write p99 under 15 ms."`
+	Search  bool          `xor:"search,start" help:"Starting from --rate, find the highest rate at which writes and creates have a p99 under 15 ms."`
 	Warmup  time.Duration `default:"2s" help:"Checked but untimed load before the measurement."`
 	StartAt int64         `xor:"start" placeholder:"UNIX-TIME" help:"Begin to measure at this second, as date +%s counts. Give all shards the same."`
 	// PreloadOnly and Keep spare later runs the creation of the sessions. They are off because they leave sessions in the

@@ -14,6 +14,21 @@ type schedule struct {
 	due     time.Duration // of the next operation
 }
 
+// withBursts multiplies the rate in the sixth second of every ten, so that a window has a burst and what follows it.
+func withBursts(steps []Step, times float64) (offered []Step) {
+	var at time.Duration
+	for _, s := range steps {
+		for end := at + s.Length; at < end; {
+			piece := Step{s.Rate, min(end-at, time.Second-at%time.Second)}
+			if at/time.Second%10 == 5 {
+				piece.Rate *= times
+			}
+			offered, at = append(offered, piece), at+piece.Length
+		}
+	}
+	return offered
+}
+
 func newSchedule(steps []Step, share float64, start time.Duration) schedule {
 	s := schedule{steps: steps, share: share, stepEnd: start + steps[0].Length, due: start}
 	s.advance(1)

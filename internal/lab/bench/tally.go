@@ -42,12 +42,7 @@ func newTally(load *Load, steps []Step, share float64, start time.Duration) *tal
 	for _, s := range steps {
 		length += s.Length
 		t.stepEnds = append(t.stepEnds, length)
-		t.result.Steps = append(t.result.Steps, report.Step{
-			Rate: s.Rate * share, Seconds: s.Length.Seconds(),
-			Writes: report.Fine(), Reads: report.Fine(), Creates: report.Fine(), Lookups: report.Fine(),
-			Reserved: report.Fine(), Refusals: report.Fine(),
-			Answered: map[string]int64{}, Unmet: map[string]int64{}, Failed: map[string]int64{},
-		})
+		t.result.Steps = append(t.result.Steps, report.NewStep(s.Rate*share, s.Length.Seconds()))
 	}
 	t.end, t.counts = start+length, make([][oracle.Kinds][oracle.Outcomes]int64, len(steps))
 	for at := time.Duration(0); at < length; at += time.Second {

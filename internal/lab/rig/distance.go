@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ func (n *Network) DialFrom(ip string) func(ctx context.Context, network, addr st
 		return conn, err
 	}
 }
+
+// SpawnOn is Spawn for a program that is to run on a host.
+func (n *Network) SpawnOn(ip string, cmd *exec.Cmd) error { return n.byIP[ip].start(cmd) }
 
 // Separate puts a round trip between two sets of hosts, for as long as this process runs. Not every kernel has
 // netem, so the router passes their packets through this process, by a TUN device. That needs access to /dev/net/tun.

@@ -37,6 +37,7 @@ func (r *Result) Merge(other *Result) error {
 	r.Check.Add(other.Check)
 	r.Voters.add(other.Voters)
 	r.GeneratorCores += other.GeneratorCores
+	r.StolenCores += other.StolenCores
 	r.Packets += other.Packets
 	r.Clients += other.Clients
 	return nil

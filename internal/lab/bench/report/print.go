@@ -44,19 +44,15 @@ func (r *Result) Print(w io.Writer) {
 		fmt.Fprintf(w, "UNMETERED  %d voters did not answer, so the figures for CPU and memory are too low\n", r.Voters.Unmetered)
 	}
 	fmt.Fprintf(w, "generator  %.2f cores\n", r.GeneratorCores)
+	fmt.Fprintf(w, "stolen     %.2f cores, by the host of the generator's machine\n", r.StolenCores)
 	r.printCosts(w)
 	fmt.Fprintf(w, "check      %v\n", r.Check)
 }
 
 func (r *Result) printCosts(w io.Writer) {
-	var commands, seconds float64
-	for _, s := range r.Steps {
-		commands, seconds = commands+float64(s.Commands), seconds+s.Seconds
-	}
-	if commands > 0 {
-		micros := func(cores float64) float64 { return 1e6 * cores * seconds / commands }
+	if whole := r.Whole(); whole.Commands > 0 {
 		fmt.Fprintf(w, "a command  took %.0f µs in voters and %.0f in the generator, whose machines sent %.2f packets\n",
-			micros(r.Voters.Cores), micros(r.GeneratorCores), float64(r.Packets)/commands)
+			whole.Micros(r.Voters.Cores), whole.Micros(r.GeneratorCores), float64(r.Packets)/float64(whole.Commands))
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 const (
 	// Window is the stretch of time over which each group's latency is judged.
 	Window = 10 * time.Second
-	// Target is the write p99 under which a load is said to hold.
+	// Target is the p99 of writes, and of creates, under which a load is said to hold.
 	Target = 15 * time.Millisecond
 	// maxExamples bounds the wrong answers that are kept in words.
 	maxExamples = 10
@@ -30,6 +30,8 @@ type Result struct {
 	Voters   Voters    `json:"voters"`
 	// GeneratorCores is the CPU time that the generator itself used, for each second of the run.
 	GeneratorCores float64 `json:"generator_cores"`
+	// StolenCores is what the host of the generator's machine kept from it. Above about one, the tails are the host's.
+	StolenCores float64 `json:"stolen_cores"`
 	// Packets is how many TCP segments its machine sent. With voters on that machine, it includes theirs.
 	Packets int64 `json:"packets"`
 	// Trials lists every rate that a search tried. The rest then describes the best of them.
@@ -130,12 +132,36 @@ type Voters struct {
 	Elections  int64   `json:"elections"`
 }
 
+// NewStep returns a step in which nothing has been counted yet.
+func NewStep(rate, seconds float64) Step {
+	return Step{
+		Rate: rate, Seconds: seconds,
+		Writes: Fine(), Reads: Fine(), Creates: Fine(), Lookups: Fine(), Reserved: Fine(), Refusals: Fine(),
+		Answered: map[string]int64{}, Unmet: map[string]int64{}, Failed: map[string]int64{},
+	}
+}
+
+// Whole returns all the steps as one, at their mean rate.
+func (r *Result) Whole() *Step {
+	whole, offered := NewStep(0, 0), 0.0
+	for _, s := range r.Steps {
+		whole.add(&s)
+		whole.Seconds, offered = whole.Seconds+s.Seconds, offered+s.Rate*s.Seconds
+	}
+	whole.Rate = offered / whole.Seconds
+	return &whole
+}
+
+// Micros returns the CPU time for each command that was answered, if so many cores were in use.
+func (s *Step) Micros(cores float64) float64 { return 1e6 * cores / s.Goodput() }
+
 // Goodput is the commands answered in time, for each second.
 func (s *Step) Goodput() float64 { return float64(s.Commands) / s.Seconds }
 
 // Holds reports whether the store kept up. Failed reads count too: a store may not starve them to pass.
 func (s *Step) Holds() bool {
-	return s.Writes.Percentile(99) < Target && total(s.Failed)*100 < total(s.Answered)
+	slowest := max(s.Writes.Percentile(99), s.Creates.Percentile(99), s.Reserved.Percentile(99))
+	return slowest < Target && total(s.Failed)*100 < total(s.Answered)
 }
 
 // Add takes in the verdict on other answers.

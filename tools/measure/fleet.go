@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/bench/threezones"
+	"example.com/muster/internal/lab/rig"
+)
+
+// startFleet starts what is to be measured, and returns a function to call once it has been.
+// The measured build's own `init` writes the folder, since it may not be able to read one of this tree's.
+func (l *lab) startFleet(c *commands, options rig.Options) (release func()) {
+	var flags []string
+	if c.Secure {
+		flags = append(flags, "--client-tls", "required", "--client-password", "required")
+	}
+	if c.MaxStoreMib != 0 {
+		flags = append(flags, "--max-store-mib", fmt.Sprint(c.MaxStoreMib))
+	}
+	if options.Network != nil {
+		l.zones = rig.New(l, options).Deploy(threezones.Zones, flags...)
+		l.Fleet = l.zones.Fleet
+		return func() {}
+	}
+
+	const groupPorts = fleet.Slots * fleet.PortsPerVoter
+	below := groupPorts * fleet.Settings{}.WitnessesFor(c.Fleet)
+	ports, err := rig.ReservePorts(below + groupPorts*c.Fleet)
+	l.Must(err)
+	dir := filepath.Join(options.Root, "fleet")
+	flags = append(flags, "--dir", dir, "--groups", fmt.Sprint(c.Fleet), "--base-port", fmt.Sprint(ports.First+below))
+	if out, err := exec.CommandContext(l.Ctx, c.Muster, append([]string{"init"}, flags...)...).CombinedOutput(); err != nil {
+		l.Fatalf("muster init: %v\n%s", err, out)
+	}
+	config, err := fleet.Load(dir)
+	l.Must(err)
+	if c.SyncDelay > 0 {
+		l.delaySyncs(c.SyncDelay)
+	}
+	l.Fleet = rig.Open(l, config, options)
+	if c.Floor {
+		l.floor = l.startSelf(l.self(floorEnv + "=" + dir))
+	} else {
+		l.voters = l.Boot()
+	}
+	return ports.Release
+}
