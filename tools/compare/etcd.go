@@ -24,32 +24,34 @@ const etcdInFlight = 1000
 
 type etcdCmd struct{ trial }
 
-func (c *etcdCmd) Run(ctx context.Context) error {
-	return c.run(ctx, 1, func(p *processes) (cluster, string, error) {
+func (c *etcdCmd) Run(ctx context.Context, l layout) error {
+	return c.run(ctx, l, func(p *processes) (cluster, string, error) {
 		store := &etcdStore{processes: p}
-		if err := store.start(); err != nil {
+		if err := store.start(ctx); err != nil {
 			return nil, "", err
 		}
-		return store, "etcd " + version.Version + ", five members", eventually(ctx, store.findLeader)
+		return store, "etcd " + version.Version + ", five members", nil
 	})
 }
 
 // etcdStore sends puts and linearizable gets straight to the leader. A revision serves as the version.
 type etcdStore struct{ *processes }
 
-func (s *etcdStore) start() error {
+func (s *etcdStore) start(ctx context.Context) error {
 	self, err := os.Executable()
-	peerURL := func(m int) string { return "http://127.0.0.1:" + s.peerPort(m) }
-	var peers []string
-	for m := range members {
-		peers = append(peers, fmt.Sprintf("m%d=%s", m, peerURL(m)))
-	}
-	for m := 0; m < members && err == nil; m++ {
-		err = s.processes.start(self, asMember, "--name", fmt.Sprint("m", m), "--data-dir", "data",
+	for m := 0; m < members*s.groups && err == nil; m++ {
+		var peers []string
+		for peer := m - m%members; len(peers) < members; peer++ {
+			peers = append(peers, fmt.Sprintf("m%d=http://%s", peer, s.peerAddr(peer)))
+		}
+		err = s.processes.start(self, asEtcd, "--name", fmt.Sprint("m", m), "--data-dir", "data",
 			"--listen-client-urls", "http://"+s.addr(m), "--advertise-client-urls", "http://"+s.addr(m),
-			"--listen-peer-urls", peerURL(m), "--initial-advertise-peer-urls", peerURL(m),
+			"--listen-peer-urls", "http://"+s.peerAddr(m), "--initial-advertise-peer-urls", "http://"+s.peerAddr(m),
 			"--initial-cluster", strings.Join(peers, ","),
 			"--quota-backend-bytes", fmt.Sprint(8<<30), "--log-level", "error")
+	}
+	for group := 0; group < s.groups && err == nil; group++ {
+		err = awaitLeader(ctx, s, group)
 	}
 	return err
 }
@@ -62,25 +64,23 @@ func dialEtcd(addr string) *grpc.ClientConn {
 	return conn
 }
 
-func (s *etcdStore) findLeader(ctx context.Context) error {
+func (s *etcdStore) findLeader(ctx context.Context, group int) error {
 	for m := range members {
-		conn := dialEtcd(s.addr(m))
+		conn := dialEtcd(s.addr(group*members + m))
 		status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
 		conn.Close()
 		if err == nil && status.Leader == status.Header.MemberId {
-			s.leader.Store(int32(m))
+			s.leaders[group].Store(int32(m))
 			return nil
 		}
 	}
 	return errors.New("etcd has no leader")
 }
 
-func (s *etcdStore) KeyPrefix(int) string { return "bench:" }
-
 func (s *etcdStore) Open(config bench.ClientConfig) bench.Client {
-	c := &etcdClient{config: config, leader: &s.leader, calls: make(chan struct{}, etcdInFlight)}
+	c := &etcdClient{config: config, leader: &s.leaders[config.Group], calls: make(chan struct{}, etcdInFlight)}
 	for m := range members {
-		c.conns[m] = dialEtcd(s.addr(m))
+		c.conns[m] = dialEtcd(s.addr(config.Group*members + m))
 	}
 	return c
 }

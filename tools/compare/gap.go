@@ -26,7 +26,7 @@ func (t trial) loseLeader(ctx context.Context, store cluster, p *processes) (*re
 	}
 	start, succeeded := time.Now().Add(t.Warmup), make(chan error, 1)
 	time.AfterFunc(t.Warmup+t.KillLeader, func() {
-		succeeded <- errors.Join(p.running[p.leader.Load()].Process.Kill(), eventually(ctx, store.findLeader))
+		succeeded <- errors.Join(p.running[p.leaders[0].Load()].Process.Kill(), awaitLeader(ctx, store, 0))
 	})
 	result, err := b.Measure(ctx, start, t.Warmup, []bench.Step{{Rate: t.Rate, Length: t.Duration}})
 	if err != nil {

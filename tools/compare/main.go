@@ -1,16 +1,18 @@
-// Compare runs etcd and Redis Cluster under the generator of muster bench, and draws the plots of
-// docs/evidence/benchmarks.md.
+// Compare runs Valkey, Dragonboat and etcd under the generator of muster bench, and draws the plots of
+// docs/evidence/benchmarks.md. Each group has five members, and a write waits for three disks.
 //
-// Both get an easier job than Muster does: every write is a plain overwrite, with no fence to check
-// and no ID to remember, and nothing between their members is encrypted.
+// All get an easier job than Muster does: every write is a plain overwrite, with no fence to check and no ID to
+// remember, and there are no aliases or expiry events. docs/evidence/method.md says what each promises less.
 package main
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -22,44 +24,60 @@ import (
 	"example.com/muster/internal/lab/bench/report"
 )
 
-// asMember is the first argument with which this program runs itself as a member of etcd.
-const asMember = "etcd-member"
+// These are the first arguments with which this program runs itself as a member.
+const asEtcd, asDragonboat = "etcd-member", "dragonboat-member"
+
+// A layout holds the flags that come before the store's name, as they do in tools/measure.
+type layout struct {
+	Fleet int            `default:"1" help:"Groups."`
+	Apart *time.Duration `help:"Put the members on six hosts in three zones, with this round trip between zones."`
+}
 
 func main() {
-	if len(os.Args) > 1 && os.Args[1] == asMember {
+	if len(os.Args) > 1 && os.Args[1] == asEtcd {
 		etcdmain.Main(os.Args[1:])
 		return
+	}
+	if len(os.Args) > 1 && os.Args[1] == asDragonboat {
+		log.Fatal(runReplica(os.Args[2]))
 	}
 	logging.Disable() // go-redis would report every dial of a dead member
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var commands struct {
-		Etcd     etcdCmd     `cmd:"" help:"Start five members of etcd, and measure them."`
-		Redis    redisCmd    `cmd:"" help:"Start a Redis Cluster with four replicas to a master, and measure it."`
-		Plot     plotCmd     `cmd:"" help:"Draw write p99 against load."`
-		Timeline timelineCmd `cmd:"" help:"Draw write p99 against time."`
+		layout
+		Valkey     valkeyCmd     `cmd:"" help:"Start a Valkey cluster with four replicas to a primary, and measure it."`
+		Dragonboat dragonboatCmd `cmd:"" help:"Start groups of five replicas of a map that Dragonboat keeps, and measure them."`
+		Etcd       etcdCmd       `cmd:"" help:"Start clusters of five members of etcd, and measure them."`
+		Plot       plotCmd       `cmd:"" help:"Draw write p99 against load."`
+		Timeline   timelineCmd   `cmd:"" help:"Draw write p99 against time."`
 	}
 	k := kong.Parse(&commands, kong.BindTo(ctx, (*context.Context)(nil)))
-	k.FatalIfErrorf(k.Run())
+	k.FatalIfErrorf(k.Run(commands.layout))
 }
 
 // trial holds the flags of muster bench.
 type trial struct {
 	bench.Plan
 	bench.Load
+	JSON       string        `placeholder:"FILE" help:"Also write the result as muster bench --json does."`
 	KillLeader time.Duration `placeholder:"AFTER" help:"Kill the leader of group 0 so far into the measurement, to time the gap in its writes. Needs --rate."`
 }
 
 // A cluster is a store that can say where a group's leader has gone.
 type cluster interface {
 	bench.Store
-	// findLeader sets processes.leader, unless group 0 has no leader.
-	findLeader(context.Context) error
+	// findLeader sets a group's entry in processes.leaders, unless it has no leader.
+	findLeader(ctx context.Context, group int) error
+}
+
+func awaitLeader(ctx context.Context, c cluster, group int) error {
+	return eventually(ctx, func(ctx context.Context) error { return c.findLeader(ctx, group) })
 }
 
 // run starts a store among fresh processes, measures it, and removes every trace.
-func (t trial) run(ctx context.Context, groups int, start func(*processes) (_ cluster, title string, _ error)) (err error) {
-	p, err := newProcesses(groups)
+func (t trial) run(ctx context.Context, l layout, start func(*processes) (_ cluster, title string, _ error)) (err error) {
+	p, err := newProcesses(ctx, l)
 	if err != nil {
 		return err
 	}
@@ -71,6 +89,7 @@ func (t trial) run(ctx context.Context, groups int, start func(*processes) (_ cl
 	// Without IDs, a write cannot safely be sent twice.
 	t.Handovers, t.Creates, t.Deletes, t.Expiries, t.Repeats, t.NoRetry = 0, 0, 0, 0, 0, true
 	t.Plain = true
+	defer runtime.KeepAlive(make([]byte, max(t.Ballast, 0)<<20)) // as Muster's generator has, to make collections rarer
 	var result *report.Result
 	if t.KillLeader > 0 {
 		result, err = t.loseLeader(ctx, store, p)
@@ -83,5 +102,8 @@ func (t trial) run(ctx context.Context, groups int, start func(*processes) (_ cl
 	}
 	fmt.Println(title)
 	result.Print(os.Stdout)
-	return result.Check.Err()
+	if t.JSON != "" {
+		err = result.Save(t.JSON)
+	}
+	return errors.Join(err, result.Check.Err())
 }

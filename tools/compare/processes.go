@@ -2,17 +2,20 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/threezones"
 	"example.com/muster/internal/lab/rig"
 )
 
@@ -27,23 +30,39 @@ const (
 type processes struct {
 	groups  int
 	root    string
+	network *rig.Network // nil if all are on loopback
+	tls     *tls.Config  // for a client of members that use certificatePath
 	ports   *rig.Ports
 	running []*exec.Cmd
-	leader  atomic.Int32 // of group 0, as last found
+	leaders []atomic.Int32 // which of each group's members leads, as last found
 }
 
-func newProcesses(groups int) (*processes, error) {
-	ports, err := rig.ReservePorts(2 * members * groups)
-	if err != nil {
+func newProcesses(ctx context.Context, l layout) (p *processes, err error) {
+	p = &processes{groups: l.Fleet, leaders: make([]atomic.Int32, l.Fleet)}
+	if l.Apart != nil {
+		p.network = threezones.Enter(rig.Program{Ctx: ctx}, *l.Apart)
+	}
+	if p.ports, err = rig.ReservePorts(2 * members * p.groups); err != nil {
 		return nil, err
 	}
-	root, err := os.MkdirTemp("", "compare-")
-	return &processes{groups: groups, root: root, ports: ports}, err
+	if p.root, err = os.MkdirTemp("", "compare-"); err != nil {
+		return nil, err
+	}
+	return p, p.certify()
+}
+
+// host puts each group's first member on the host after the last group's.
+func (p *processes) host(member int) string {
+	if p.network == nil {
+		return "127.0.0.1"
+	}
+	return p.network.Hosts[(member/members+member%members)%len(threezones.Zones)]
 }
 
 func (p *processes) port(member int) string     { return strconv.Itoa(p.ports.First + 2*member) }
 func (p *processes) peerPort(member int) string { return strconv.Itoa(p.ports.First + 2*member + 1) }
-func (p *processes) addr(member int) string     { return "127.0.0.1:" + p.port(member) }
+func (p *processes) addr(member int) string     { return p.host(member) + ":" + p.port(member) }
+func (p *processes) peerAddr(member int) string { return p.host(member) + ":" + p.peerPort(member) }
 
 // start runs the next member, in its own directory.
 func (p *processes) start(program string, args ...string) error {
@@ -58,7 +77,12 @@ func (p *processes) start(program string, args ...string) error {
 	}
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
-	if err := rig.Spawn(cmd); err != nil {
+	if p.network == nil {
+		err = rig.Spawn(cmd)
+	} else {
+		err = p.network.SpawnOn(p.host(len(p.running)), cmd)
+	}
+	if err != nil {
 		return err
 	}
 	p.running = append(p.running, cmd)
@@ -67,7 +91,7 @@ func (p *processes) start(program string, args ...string) error {
 
 func (p *processes) stop(keepFiles bool) error {
 	for _, cmd := range p.running {
-		cmd.Process.Kill()
+		syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // with any child that is rewriting a log
 		cmd.Wait()
 	}
 	p.ports.Release()
@@ -98,10 +122,14 @@ func usageOf(pid int) bench.Usage {
 	}
 	stat, statErr := proc.Stat()
 	status, statusErr := proc.NewStatus()
+	children := time.Duration(stat.CUTime+stat.CSTime) * 10 * time.Millisecond // those that have ended
 	return bench.Usage{
-		CPU: time.Duration(stat.CPUTime() * float64(time.Second)), PrivateBytes: int64(status.RssAnon), Unread: statErr != nil || statusErr != nil,
+		CPU: time.Duration(stat.CPUTime()*float64(time.Second)) + children, PrivateBytes: int64(status.RssAnon), Unread: statErr != nil || statusErr != nil,
 	}
 }
+
+// KeyPrefix implements bench.Store. Each group is a store of its own, unless a cluster overrides this.
+func (p *processes) KeyPrefix(int) string { return "bench:" }
 
 // eventually repeats a step of a cluster's assembly until it works.
 func eventually(ctx context.Context, step func(context.Context) error) error {
