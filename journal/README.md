@@ -132,6 +132,7 @@ and for [each series of runs](runs).
 - [load-generator](load-generator.md): The load generator
 - [many-clients](many-clients.md): Costs that grow with groups times clients
 - [peak](peak.md): The last milliseconds at the peak
+- [peers](peers.md): Peers on equal terms, and the rows of the benchmark
 - [round-costs](round-costs.md): What a round costs
 - [round-interval](round-interval.md): Rounds that follow the load, and what a witness adds to them
 - [rounds](rounds.md): When a round begins, and who is sent it

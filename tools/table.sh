@@ -2,7 +2,7 @@
 # Measures rows of the tables in journal/runs/first-benchmarks.md, each on a fresh fleet: tools/table.sh ROW...
 # With no arguments it measures them all, once, which takes about an hour.
 #
-# PEAK is what one group holds on this machine (tools/compare.sh finds it), and MACHINE what
+# PEAK is what one group holds on this machine (`measure load --plain --search` finds it), and MACHINE what
 # MACHINE_GROUPS groups hold together. MUSTER names another build to measure, such as the baseline's.
 # The rates of the other loads were found with `measure ladder`. Data goes under TMPDIR, and the
 # million needs 40 GB there.

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"example.com/muster/internal/lab/bench"
@@ -16,7 +15,7 @@ func (t trial) loseLeader(ctx context.Context, store cluster, p *processes) (*re
 	if t.Rate == 0 || t.KillLeader >= t.Duration {
 		return nil, errors.New("--kill-leader needs a --rate, and must come before the --duration ends")
 	}
-	b, err := bench.New(store, t.Load, os.Stderr)
+	b, err := bench.New(store, t.Load, t.progress())
 	if err != nil {
 		return nil, err
 	}

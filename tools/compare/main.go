@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"os/signal"
@@ -60,8 +61,16 @@ func main() {
 type trial struct {
 	bench.Plan
 	bench.Load
+	Quiet      bool          `help:"Print no progress."`
 	JSON       string        `placeholder:"FILE" help:"Also write the result as muster bench --json does."`
 	KillLeader time.Duration `placeholder:"AFTER" help:"Kill the leader of group 0 so far into the measurement, to time the gap in its writes. Needs --rate."`
+}
+
+func (t trial) progress() io.Writer {
+	if t.Quiet {
+		return io.Discard
+	}
+	return os.Stderr
 }
 
 // A cluster is a store that can say where a group's leader has gone.
@@ -95,7 +104,7 @@ func (t trial) run(ctx context.Context, l layout, start func(*processes) (_ clus
 		result, err = t.loseLeader(ctx, store, p)
 	} else {
 		t.Keep = true // the whole store is about to be removed
-		result, err = bench.Run(ctx, store, t.Load, t.Plan, os.Stderr)
+		result, err = bench.Run(ctx, store, t.Load, t.Plan, t.progress())
 	}
 	if err != nil || result == nil {
 		return err

@@ -26,7 +26,7 @@ const (
 )
 
 // processes are the members of a cluster on this machine, numbered group by group.
-// Each has a directory and two ports.
+// Each has a directory and three ports.
 type processes struct {
 	groups  int
 	root    string
@@ -42,7 +42,7 @@ func newProcesses(ctx context.Context, l layout) (p *processes, err error) {
 	if l.Apart != nil {
 		p.network = threezones.Enter(rig.Program{Ctx: ctx}, *l.Apart)
 	}
-	if p.ports, err = rig.ReservePorts(2 * members * p.groups); err != nil {
+	if p.ports, err = rig.ReservePorts(3 * members * p.groups); err != nil {
 		return nil, err
 	}
 	if p.root, err = os.MkdirTemp("", "compare-"); err != nil {
@@ -59,10 +59,11 @@ func (p *processes) host(member int) string {
 	return p.network.Hosts[(member/members+member%members)%len(threezones.Zones)]
 }
 
-func (p *processes) port(member int) string     { return strconv.Itoa(p.ports.First + 2*member) }
-func (p *processes) peerPort(member int) string { return strconv.Itoa(p.ports.First + 2*member + 1) }
-func (p *processes) addr(member int) string     { return p.host(member) + ":" + p.port(member) }
-func (p *processes) peerAddr(member int) string { return p.host(member) + ":" + p.peerPort(member) }
+func (p *processes) port(member int) string      { return strconv.Itoa(p.ports.First + 3*member) }
+func (p *processes) peerPort(member int) string  { return strconv.Itoa(p.ports.First + 3*member + 1) }
+func (p *processes) plainPort(member int) string { return strconv.Itoa(p.ports.First + 3*member + 2) }
+func (p *processes) addr(member int) string      { return p.host(member) + ":" + p.port(member) }
+func (p *processes) peerAddr(member int) string  { return p.host(member) + ":" + p.peerPort(member) }
 
 // start runs the next member, in its own directory.
 func (p *processes) start(program string, args ...string) error {

@@ -18,9 +18,12 @@ import (
 type valkeyCmd struct {
 	// NoRewrite raised the load that Redis held from 12,000 to 48,000 operations a second. It is off because no real server
 	// can let that file grow for ever. Turn it on to see Valkey at its best. See journal/runs/first-benchmarks.md.
-	NoRewrite   bool          `help:"Let the append-only file grow without bound, which spares Valkey the stalls of rewriting it."`
-	IOThreads   int           `name:"io-threads" default:"1" help:"io-threads, by default Valkey's own."`
-	NodeTimeout time.Duration `default:"15s" help:"cluster-node-timeout, by default Valkey's own."`
+	NoRewrite bool `help:"Let the append-only file grow without bound, which spares Valkey the stalls of rewriting it."`
+	// PlainReplication spares replicas a sync for each record of TLS. It is off because Muster's voters always use TLS. Turn it
+	// on to see Valkey at its best. See journal/peers.md.
+	PlainReplication bool          `help:"Use TLS only for clients."`
+	IOThreads        int           `name:"io-threads" default:"1" help:"io-threads, by default Valkey's own."`
+	NodeTimeout      time.Duration `default:"15s" help:"cluster-node-timeout, by default Valkey's own."`
 	trial
 }
 
@@ -37,24 +40,34 @@ func (c *valkeyCmd) Run(ctx context.Context, l layout) error {
 	if c.NoRewrite {
 		settings, title = append(settings, "--auto-aof-rewrite-percentage", "0"), title+", no rewrites"
 	}
+	if c.PlainReplication {
+		title += ", plain replication"
+	}
 	return c.run(ctx, l, func(p *processes) (cluster, string, error) {
-		store := valkeyStore{p, rand.Text()}
+		store := valkeyStore{processes: p, password: rand.Text(), joined: c.KillLeader > 0, plainReplication: c.PlainReplication}
 		return store, title, store.start(ctx, settings)
 	})
 }
 
-// valkeyStore has a primary for each group. Clients, replicas and the cluster's bus all use TLS.
+// valkeyStore has a primary for each group.
 type valkeyStore struct {
 	*processes
 	password string
+	// joined makes one cluster of all groups, as a failover needs. Otherwise each is its own, which spares Valkey much gossip.
+	joined           bool
+	plainReplication bool
 }
 
 func (s valkeyStore) start(ctx context.Context, settings []string) error {
 	for m := range members * s.groups {
+		plainPort, peersUseTLS := "0", "yes"
+		if s.plainReplication {
+			plainPort, peersUseTLS = s.plainPort(m), "no"
+		}
 		err := s.processes.start("valkey-server", append([]string{
-			"--bind", s.host(m), "--port", "0", "--tls-port", s.port(m), "--requirepass", s.password, "--primaryauth", s.password,
+			"--bind", s.host(m), "--port", plainPort, "--tls-port", s.port(m), "--requirepass", s.password, "--primaryauth", s.password,
 			"--tls-cert-file", s.certificatePath(), "--tls-key-file", s.certificatePath(), "--tls-ca-cert-file", s.certificatePath(),
-			"--tls-auth-clients", "no", "--tls-replication", "yes", "--tls-cluster", "yes",
+			"--tls-auth-clients", "no", "--tls-replication", peersUseTLS, "--tls-cluster", peersUseTLS,
 			"--cluster-enabled", "yes", "--cluster-port", s.peerPort(m), "--repl-diskless-sync-delay", "0",
 			"--appendonly", "yes", "--appendfsync", "always", "--save", "",
 		}, settings...)...)
@@ -84,7 +97,7 @@ func (s valkeyStore) dial(m int) *redis.Client {
 
 func (s valkeyStore) meet(ctx context.Context, member *redis.Client, m int) error {
 	primary := m - m%members
-	if m == primary {
+	if m == primary && s.joined {
 		primary = 0
 	}
 	return member.Do(ctx, "CLUSTER", "MEET", s.host(primary), s.port(primary), s.peerPort(primary)).Err()
@@ -93,8 +106,10 @@ func (s valkeyStore) meet(ctx context.Context, member *redis.Client, m int) erro
 func (s valkeyStore) takeRole(ctx context.Context, member *redis.Client, m int) error {
 	if m%members == 0 {
 		owned := keyspace.Even(s.groups).RangesOf(m / members)[0]
-		first, last := owned.First, owned.Last
-		return member.Do(ctx, "CLUSTER", "ADDSLOTSRANGE", first, last).Err()
+		if !s.joined {
+			owned = keyspace.Even(1).RangesOf(0)[0]
+		}
+		return member.Do(ctx, "CLUSTER", "ADDSLOTSRANGE", owned.First, owned.Last).Err()
 	}
 	primary := s.dial(m - m%members)
 	defer primary.Close()

@@ -39,7 +39,7 @@ func (r runner) run(ctx context.Context, row string, s store, turn int) (*report
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go r.guard(ctx, data, stop)
-	cmd := exec.CommandContext(ctx, "tools/measure/targets.sh", append(strings.Fields(row), "--json", name+".json")...)
+	cmd := exec.CommandContext(ctx, "tools/measure/targets.sh", append(strings.Fields(row), "--quiet=false", "--json", name+".json")...)
 	cmd.Env = append(os.Environ(), "PEER=", s.env, "TMPDIR="+data, "MEASURE="+filepath.Join(r.dir, "measure"), "COMPARE="+filepath.Join(r.dir, "compare"))
 	out, failure := rig.CombinedOutput(cmd)
 	if err := os.WriteFile(name+".txt", []byte(out), 0o644); err != nil {
@@ -49,7 +49,10 @@ func (r runner) run(ctx context.Context, row string, s store, turn int) (*report
 	if err == nil && (failure == nil || result.Check.Err() != nil) {
 		return result, nil
 	}
-	return nil, cmp.Or(context.Cause(ctx), errors.New(reasonIn(out)))
+	if stopped := context.Cause(ctx); stopped != nil {
+		return nil, fmt.Errorf("%w, at: %s", stopped, reasonIn(out))
+	}
+	return nil, errors.New(reasonIn(out))
 }
 
 // guard stops a run that takes too long, or is about to take the machine down.
@@ -61,7 +64,7 @@ func (r runner) guard(ctx context.Context, data string, stop func(error)) {
 		_, err := fmt.Sscan(available, &kib)
 		switch took := time.Since(began).Round(time.Second); {
 		case took > r.limit:
-			stop(fmt.Errorf("stopped at the limit of %v", r.limit))
+			stop(fmt.Errorf("stopped after %v", r.limit))
 		case syscall.Statfs(data, &disk) == nil && int64(disk.Bavail)*disk.Bsize < reserve:
 			stop(fmt.Errorf("the disk was full after %v", took))
 		case err == nil && kib<<10 < reserve:
@@ -85,7 +88,7 @@ func removeAll(dir string) {
 // reasonIn returns the start of a failed run's last line, but for the one that says where its logs are.
 func reasonIn(output string) (reason string) {
 	for line := range strings.Lines(output) {
-		if line = strings.TrimSpace(line); line != "" && !strings.Contains(line, "logs are") {
+		if line = strings.Join(strings.Fields(line), " "); line != "" && !strings.Contains(line, "logs are") {
 			reason = line
 		}
 	}
