@@ -19,6 +19,7 @@ var smallWitnessBounds = []check{
 	{"parcel", ""},
 	{"pledge", ""},
 	{"salvage", ""},
+	{"consumers", ""},
 	{"rivals", ""},
 	{"rivals", "LOST"},
 	{"ownership", "MOVES=1 DISASTERS=3 REDO"},
@@ -87,6 +88,10 @@ var witnessMutants = []mutant{
 
 	{"a later log must have outgrown every record", check{"stale", "OUTGROWS_BOTH"}, "later_log_is_offered"},
 	{"whatever fits the records loses nothing", check{"stale", "FITTING_IS_LOSSLESS"}, "no_unlisted_loss"},
+	{"a record keeps the names of an earlier count", check{"consumers", "OLD_NAMES_KEPT"}, "the_lost_are_told"},
+	{"the names leave out those who have yet to be told", check{"consumers", "UNTOLD_LEFT_OUT"}, "the_lost_are_told"},
+	{"a founder ignores the names", check{"consumers", "NEVER_NAMED"}, "the_new_are_not"},
+
 	{"a founder does without its salvage", check{"salvage", "FOUNDED_WITHOUT_PIECES"}, "kept_or_given_up"},
 	{"a copy is set aside before it is taken", check{"salvage", "HOLDER_FIRST"}, "kept_or_given_up"},
 	{"a hash slot starts empty unasked", check{"salvage", "EMPTY_UNASKED"}, "kept_or_given_up"},

@@ -43,3 +43,25 @@ func TestARestoreKeepsTimersSelectionsAndFencedOwners(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreOverEmptyDisksTellsJustTheConsumerThatItHasLost(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, rig.Options{Groups: 1})
+	folder := s.backUp()
+	must(t, s.do("EVENTS.SUBSCRIBE", "any", "lost", "DELETED").Err())
+	voters := s.all()
+	rig.Kill(voters...)
+	s.WipeDisks(voters...)
+	rig.RestartAll(voters)
+	s.AwaitState(rig.RecoveryRequired, voters...)
+	s.restore(folder)
+	s.AwaitReady(voters...)
+	for missed, name := range []string{"new", "lost"} {
+		s.Await(name+" subscribes", func() error { return s.do("EVENTS.SUBSCRIBE", "any", name, "DELETED").Err() })
+		page, err := s.do("EVENTS.READ", "any", name).Slice()
+		must(t, err)
+		if page[1] != int64(missed) {
+			t.Errorf("%s has missed %v", name, page[1])
+		}
+	}
+}

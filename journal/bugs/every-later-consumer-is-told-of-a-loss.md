@@ -10,10 +10,41 @@
 
 **Not chosen.** A time limit would leave a consumer that stays away untold. The names themselves in the records would narrow the rest, but witnesses of `85a9e87a` could not parse such a note.
 
-**What failed.** It first covered restores too. A tester of the fix (a model) restored a backup to a new fleet, whose records had seen none of the old one's arrivals, and a consumer was not told of 30 lost events. So after a restore every new consumer is told again. That is [a limit](../../docs/limits.md#a-new-consumer-after-a-restore). A second reader (a model) found that its proof needs the disks and records to be lost, so a restore in place stays open.
+**What failed.** It first covered restores too. A tester of the fix (a model) restored a backup to a new fleet, whose records had seen none of the old one's arrivals, and a consumer was not told of 30 lost events. So after a restore every new consumer is told again. That is [a limit](../../docs/limits.md#a-new-consumer-after-the-names-are-lost). A second reader (a model) found that its proof needs the disks and records to be lost, so a restore in place stayed open.
 
-For a recovery, the records show how many arrivals the log lacks, so we tried telling only that many newcomers. A consumer that really was new came first, and the lost one then read `missed` at 0. That is worse, so it was undone. `TestOpenBugANewConsumerIsToldOfTheLossOfAnothersSubscription` has that order.
+For a recovery, the records show how many arrivals the log lacks, so we tried telling only that many newcomers. A consumer that really was new came first, and the lost one then read `missed` at 0. That is worse, so it was undone.
 
-**Cost.** One note more for a new consumer. If the log lacks an arrival, is from below level 6, or a record is lost, nothing has the lost name, so every new consumer is still told. After a shrink that holds in the target too.
+**Cost.** One note more for a new consumer. If the log lacked an arrival, nothing had the lost name, so every new consumer was still told.
 
 **Test.** `TestANewConsumerIsToldOfNoLossIfTheLogHadEverySubscription`, `TestAConsumerThatWasLostIsToldAfterItsGroupIsEmptied`, `TestARestoreTellsAConsumerThatNoRecordHasSeen`.
+
+## The names in the records
+
+From level 7 a note that raises the count also carries 8 bytes for each consumer that is subscribed, or is lost and has yet to be told. The record keeps the set that came with its highest count.
+
+| choice | why |
+|---|---|
+| The whole set, and not each arrival | A list of arrivals only grows, so consumers that are named after pods would fill it. And a note may be lost, which a whole set survives |
+| It is tied to the count | Between two arrivals the set can only shrink, so any set with the right count will do. The rule that an answer waits for the count then covers the names, and no answer waits longer |
+| A higher count with no names erases them | They would lack the new arrival. The model loses a consumer otherwise |
+| A witness invites the names in its receipt | A group reaches level 7 as soon as its own five voters can, while its witnesses may be of `edbca18c`. The invitation is in a field that those leave at zero, and that their voters ignore. A note without names has the old bytes |
+| A backup names digests of its groups' passes | A restore may trust the records only if they are of the formation that was backed up. The fleet's name and keys do not show that, since a lost fleet can be formed again from the same folder. The IDs of records change whenever a witness has been away |
+
+**Cost.** Up to 8 KiB in a record, and in one note for each arrival. A new leader's first receipt from each witness is followed by one more note. No other note grows.
+
+### What remains, and its proof
+
+The group must tell a consumer whose confirmed subscription was lost. So it can spare a new one only if the two runs leave different bytes on some disk or record that the founder reads. In each case below they do not.
+
+| case | the run in which the consumer was lost |
+|---|---|
+| A record is lost, or its witness is taken for dead | Only that record gave the receipt for its subscription, and the disks are from before |
+| The backup is of another formation | It subscribed there, after the backup. This fleet never heard of it |
+| The backup is by an earlier release | As above: its manifest is the same whichever formation it is of |
+| The group or a witness is below level 7 | The record has only the count, and a new consumer in its place gives the same count |
+| The set has over 1,024 names | A record is bounded, so some two sets give the same record. The number is a choice |
+| A second loss comes before a new era's second note | Its first note raised the count, and had no names, since its sender had yet to be invited |
+
+The last is not forced: a witness could refuse that first note. We did not build that, because a sender that can name nobody would then need another answer, and a mistake there would stop the group.
+
+**Test.** `TestARecoverTellsJustTheConsumersThatItHasLost`, `TestARestoreInPlaceTellsJustTheConsumersThatItHasLost`, `TestAWitnessOfTheLastReleaseIsSentNoConsumers`, and on real processes `TestARestoreOverEmptyDisksTellsJustTheConsumerThatItHasLost`. The model is `spec/consumers.pml`.

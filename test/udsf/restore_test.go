@@ -54,13 +54,12 @@ func TestAGatewayWithItsOwnUserOutlastsAnOutageAndARestore(t *testing.T) {
 
 func TestAFirstSubscriptionReportsNoLossForAnEarlierRestore(t *testing.T) {
 	t.Parallel()
+	other, backup := rigtest.New(t, rig.Options{}), filepath.Join(t.TempDir(), "backup")
+	other.Boot()
+	other.MustRun("backup", "--to", backup)
+	other.Close() // so nothing says which consumers it had
 	f := rigtest.New(t, rig.Options{})
-	voters := f.Boot()[0]
-	backup := filepath.Join(f.EmptyDir(), "backup")
-	f.MustRun("backup", "--to", backup)
-	rig.Kill(voters...)
-	f.WipeDisks(voters...) // so nothing says which consumers it had
-	f.AwaitState(rig.RecoveryRequired, f.StartGroup(0)...)
+	f.Boot()
 	f.MustRun("restore", "--from", backup, "--confirm", rig.PlanIn(f.MustRun("restore", "--from", backup)))
 	g, c := newGateway(t, f), newCallback(t)
 	await(t, "the timers that the restore may have lost are reported", func() bool { return g.lost("missed") > 0 })

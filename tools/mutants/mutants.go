@@ -24,7 +24,7 @@ const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
 
 var mutants = slices.Concat(coreMutants, diskMutants, largeMutants,
 	forgeryMutants, receiptMutants, enrolmentMutants, rescueMutants, foundingMutants, forkMutants, heirMutants,
-	addressMutants, failoverMutants, idMutants, dateMutants, levelMutants, rollbackMutants, salvageMutants, keeperMutants, theftMutants, restoreMutants,
+	addressMutants, failoverMutants, idMutants, dateMutants, levelMutants, rollbackMutants, salvageMutants, consumerMutants, keeperMutants, theftMutants, restoreMutants,
 	eraMutants, moveMutants, ownerMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, eventMutants, siteMutants, twoSiteMutants, proofMutants, clientMutants)
 
 var coreMutants = []mutant{

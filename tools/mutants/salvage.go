@@ -8,7 +8,7 @@ var salvageMutants = []mutant{
 		{"store/session/adopt.go", "s.loadSalvaged(salvaged, losses.Missing)", ""},
 	}},
 	{"salvage: a founder does without some pieces", "TestNoEraBeginsWithoutTheSessionsThatItsOrderNames", []edit{
-		{"protocol/voter/salvage.go", " || want.Pieces != len(s.pieces)", ""},
+		{"protocol/voter/salvaged.go", " || want.Pieces != len(s.pieces)", ""},
 	}},
 	{"salvage: a holder is founded before its taker", "TestAGroupThatIsBeingRetiredGetsItsSessionsBack", []edit{
 		{"operate/rescue/redo.go", "holders[g] = p.holdersFor(g)", "holders[g] = nil"},

@@ -78,7 +78,7 @@ func TestConstants(t *testing.T) {
 	first.Grant, first.Restore, first.Level = nil, "", 0
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	first.Outvoted, first.Records, first.Lossy, first.Lossless = nil, nil, false, false
-	first.DatedIDs, first.Horizon, first.DoubtsRecords = false, writeid.Span{}, false
+	first.DatedIDs, first.Horizon, first.DoubtsRecords, first.InPlace = false, writeid.Span{}, false, false
 	first.Sign(key)
 	order.Sign(key)
 	var text strings.Builder

@@ -35,7 +35,9 @@ type witnessing struct {
 	// Witnesses are all that exist, by number, and Configured those that fleet.toml now gives the group.
 	Witnesses  []*Witness
 	Configured []int
-	queryTraps []*QueryTrap
+	// WitnessesLevel, if set, is the feature level at which further witnesses are formed.
+	WitnessesLevel int
+	queryTraps     []*QueryTrap
 	// groupPass is the group's, as of its last note.
 	groupPass witness.Pass
 	// unenrolled is set from when the group is formed without records, until all that it lists have had a note.
@@ -54,7 +56,7 @@ func (w *World) AddWitnesses(count int) []*Witness {
 	for range count {
 		x := &Witness{World: newWorld(Options{Trace: w.trace, Digest: w.fingerprint.Hash}), Number: len(w.Witnesses)}
 		x.agenda, x.rng, x.group, x.ward = w.agenda, w.rng, witness.Group(x.Number), w
-		x.Limits.Large = w.Limits.Large
+		x.Limits.Large, x.Level = w.Limits.Large, w.WitnessesLevel
 		x.receiptAt, w.Witnesses = map[*Process]time.Duration{}, append(w.Witnesses, x)
 		if configure {
 			w.Configured = append(w.Configured, x.Number)

@@ -91,6 +91,7 @@ func Backup(ctx context.Context, c *admin.Client, o BackupOptions, meter Meter) 
 	}
 	defer run.writer.Discard()
 	run.writer.SignWith(key)
+	run.writer.NameFormations(census.Formations())
 	owning := slices.DeleteFunc(c.EveryGroup(), func(group int) bool { return len(run.keyspace.RangesOf(group)) == 0 })
 	groups := c.Look(ctx, owning...)
 	if !slices.ContainsFunc(groups, (*admin.Group).Answers) {

@@ -59,6 +59,7 @@ func PlanRestore(ctx context.Context, c *admin.Client, b *backup.Backup, patienc
 	}
 	births, datedIDs := split.Births()
 	source := rescue.Backup{ID: split.ID, Counter: counter, Births: births, DatedIDs: datedIDs, ClosedFor: b.ClosedFor(c.Config.IDWindow())}
+	source.Formations = b.Formations
 	plan, err := rescue.PlanRestore(operator, source, evidence, time.Now())
 	if err != nil {
 		return nil, err
@@ -87,7 +88,7 @@ func gather(ctx context.Context, c *admin.Client, patience time.Duration) (e res
 	}
 	for again, began := true, time.Now(); again; {
 		witnesses := c.Look(ctx, c.Config.WitnessGroups()...)
-		e.Census = c.CensusAt(ctx, witnesses)
+		e.Witnesses, e.Census = witnesses, c.CensusAt(ctx, witnesses)
 		err = checkWitnesses(c, witnesses, e.Census.Silent)
 		again = err != nil && time.Since(began) < witnessPatience && admin.Pause(ctx, admin.PollEvery)
 	}

@@ -96,6 +96,9 @@ func PrintRestorePlan(p admin.Printer, plan *RestorePlan) {
 	if plan.Split.Fleet != plan.Census.Fleet {
 		p.Printf("  The backup is of another fleet, which is not touched.\n")
 	}
+	if !plan.IsOfThisFormation() {
+		p.Printf("  Nothing shows which consumers its fleet has had since, so from now on every new consumer would begin with a `missed` of 1.\n")
+	}
 	if down := plan.MayBeClosed(); down != nil {
 		p.Printf("  %s this backup has been restored already, and group %d is down. If that restore was interrupted, "+
 			"first start or `muster recover` each such group. Finishing it then keeps the other groups' new writes.\n", p.Alarm("Again:"), down[0])

@@ -218,6 +218,18 @@ func (c *Census) Shows(m *keyspace.Move) bool {
 	})
 }
 
+// Formations returns those that the witnesses show of any group. One of an earlier release shows none.
+func (c *Census) Formations() (all []witness.Formation) {
+	for _, g := range c.Groups {
+		for _, w := range c.Heard {
+			if formation := witness.Formation(g.Readings[w].Pass); formation != (witness.Formation{}) && !slices.Contains(all, formation) {
+				all = append(all, formation)
+			}
+		}
+	}
+	return all
+}
+
 // Of returns a group's ownership, or nil if it has no record.
 func (c *Census) Of(group int) *keyspace.Ownership {
 	if group >= len(c.Groups) {

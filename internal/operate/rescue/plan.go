@@ -22,9 +22,16 @@ type Evidence struct {
 	Census *owners.Census
 	// Fleet are all the data groups. They matter only to one that has lost a record, which goes by their clocks.
 	Fleet []*admin.Group
-	// Witnesses must verify the order of a salvage, and Saved are the copies in the files that the operator has given.
+	// Witnesses must verify each order, and Saved are the copies in the files that the operator has given.
 	Witnesses []*admin.Group
 	Saved     []Copy
+}
+
+// canVerify reports whether every process of some groups, and of the witnesses, knows the orders of a feature level.
+func (e Evidence) canVerify(level int, groups ...*admin.Group) bool {
+	return !slices.ContainsFunc(slices.Concat(groups, e.Witnesses), func(g *admin.Group) bool {
+		return slices.ContainsFunc(g.Running(), func(p admin.Process) bool { return p.Status.FeatureLevel < level })
+	})
 }
 
 // A Plan is the recovery of one or more groups or witnesses.

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -22,6 +23,8 @@ type Backup struct {
 	DatedIDs bool
 	// ClosedFor is how long a client may yet repeat a write that it holds without the ID.
 	ClosedFor time.Duration
+	// Formations are those of its fleet's groups.
+	Formations []witness.Formation
 }
 
 // A RestorePlan is a backup, and a fleet that has been found able to take it. In its
@@ -137,6 +140,11 @@ func (p *RestorePlan) MayBeClosed() (down []int) {
 		return nil
 	}
 	return down
+}
+
+// IsOfThisFormation reports whether the fleet is the very one that was backed up, so that its records have seen every consumer since.
+func (p *RestorePlan) IsOfThisFormation() bool {
+	return slices.ContainsFunc(p.Census.Formations(), func(f witness.Formation) bool { return slices.Contains(p.backup.Formations, f) })
 }
 
 // isIn reports whether this restore is the last that a group knows of.

@@ -171,13 +171,11 @@ func (p *Plan) salvage(g *GroupPlan, founded []*GroupPlan) {
 
 // canSalvage reports whether all who must give a copy, take it or verify the order have a build that can.
 func (p *Plan) canSalvage(g *GroupPlan, c *Copy) bool {
-	groups := append([]*admin.Group{g.Group}, p.Witnesses...)
+	groups := []*admin.Group{g.Group}
 	if c.Saved == "" && c.Group < len(p.Fleet) {
 		groups = append(groups, p.Fleet[c.Group])
 	}
-	return !slices.ContainsFunc(groups, func(g *admin.Group) bool {
-		return slices.ContainsFunc(g.Running(), func(p admin.Process) bool { return p.Status.FeatureLevel < session.SalvageLevel })
-	})
+	return p.canVerify(session.SalvageLevel, groups...)
 }
 
 // mayHaveLater returns the groups whose disks may have a later copy of some hash slots than any that a group can use.

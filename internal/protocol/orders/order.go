@@ -68,6 +68,8 @@ type Order struct {
 	Horizon writeid.Span `json:"horizon,omitzero"`
 	// Restore is the ID of the restore that the order is part of.
 	Restore string `json:"restore,omitzero"`
+	// InPlace means that its backup is of this very formation of the fleet. It is only for voters and witnesses of [session.ConsumersLevel].
+	InPlace bool `json:"in_place,omitzero"`
 	// Confirmed is the era that a restore's plan showed.
 	Confirmed uint64 `json:"confirmed,omitzero"`
 	Signature []byte `json:"signature,omitempty"`

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
@@ -49,6 +50,9 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	state.Sessions.RaiseLevel(foundingLevel(f.order, f.Voters))
 	recovers := f.order != nil && f.order.Kind == orders.Recover
 	notesLoss := (f.order.Restores() || recovers && !f.order.Lossless) && f.takeover != nil
+	if notesLoss && f.takeover.consumers() != "" && allHaveLevel(f.Voters, session.ConsumersLevel) {
+		state.Sessions.RaiseLevel(session.ConsumersLevel) // the group had it, though this log may not
+	}
 	state.RecordLevel()
 	if witness.Is(f.cfg.Group) && f.Last == (storage.EntryID{}) {
 		f.fillRandom(state.TailKey[:]) // a later pass would be unknown to the forks of earlier disks
@@ -60,9 +64,9 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 		witnessed = f.takeover.Set.Ceilings
 	}
 	if f.order != nil {
-		// A backup may be of another fleet, whose consumers these records never saw.
-		whole := !f.order.Restores() && f.takeover != nil && f.takeover.Set.Whole() && f.takeover.Set.Noted && len(f.takeover.Set.Silent) == 0
-		state.Sessions.AccountForConsumers(ownCeiling, witnessed.Restores, f.order.Restores() || notesLoss, whole)
+		// These records never saw the consumers of another formation.
+		whole := (!f.order.Restores() || f.order.InPlace) && f.takeover != nil && f.takeover.Set.Whole() && f.takeover.Set.Noted && len(f.takeover.Set.Silent) == 0
+		state.Sessions.AccountForConsumers(ownCeiling, witnessed.Restores, f.takeover.consumers(), f.order.Restores() || notesLoss, whole)
 	}
 	if f.order.Restores() || notesLoss {
 		state.Sessions.NumberRestore(witnessed.Restores, binary.LittleEndian.Uint64(f.id[:]))

@@ -148,6 +148,9 @@ func (ns *notes) send(c *cursor, leads bool) {
 	ns.born.Include(&q.Ceilings.Born)
 	ns.born.Include(&ns.wanted.ceilings.Born)
 	q.Ceilings.Born = ns.born
+	if has := &c.acknowledged.ceilings; c.keepsConsumers && (has.Restores < q.Ceilings.Restores || has.Consumers == "") {
+		q.Ceilings.Consumers = ns.Sessions.KnownConsumers()
+	}
 	if leads {
 		ns.encryptTail()
 		q.After = ns.base.Index
@@ -231,6 +234,9 @@ func (ns *notes) receive(w int, reply *witness.Reply) {
 			ns.preference.InTime()
 		}
 		ns.takeReceipt(c, reply.Number)
+		if reply.KeepsConsumers() && !c.keepsConsumers {
+			c.keepsConsumers, c.sent.number = true, 0 // so that a leader notes them at once
+		}
 		if reply.Digest == ns.digest {
 			c.holdings = ns.holdings
 		}

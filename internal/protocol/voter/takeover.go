@@ -67,7 +67,7 @@ func (t *takeover) advance(w int, reply witness.Reply) (owned bool, err error) {
 			t.ask(step.Witness, step.Request)
 			continue
 		}
-		step.Pass = t.pass
+		step.Pass, step.Ceilings.Consumers = t.pass, "" // which a new record's witness has not invited
 		if t.order != nil {
 			step.Proof = binfmt.JSON(t.order)
 		}
@@ -94,6 +94,16 @@ func (t *takeover) appendTails(state *replica.Replica, dir *datadir.Dir) error {
 	t.gaveUpTail = true
 	t.log.Warn("going on without the rest of the records' tails", "error", err)
 	return nil
+}
+
+// consumers returns those that the records have for the group's last arrival, or nothing. The takeover may be nil.
+func (t *takeover) consumers() string {
+	for i := 0; t != nil && i < len(t.Set.Records); i++ {
+		if c := &t.Set.Records[i].Ceilings; c.Restores == t.Set.Ceilings.Restores && c.Consumers != "" {
+			return c.Consumers
+		}
+	}
+	return ""
 }
 
 // isRoutine reports whether the founding takes nothing from an order or the records but their tails.

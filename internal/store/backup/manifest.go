@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -25,6 +26,8 @@ type Manifest struct {
 	Format int `json:"format"`
 	// Fleet is the name of the fleet that the backup came from. It is only for people.
 	Fleet string `json:"fleet"`
+	// Formations are those of its groups, as far as their witnesses showed them.
+	Formations []witness.Formation `json:"formations,omitempty"`
 	// Recipients are the age keys for which the files are encrypted, if they are.
 	Recipients []string `json:"recipients,omitempty"`
 	// RecordsDoubt is set if the writer marked each part that may have a session which has come back. Otherwise any part may.

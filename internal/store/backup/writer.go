@@ -18,6 +18,7 @@ import (
 	"filippo.io/age"
 
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 )
 
 // A destination is a folder or a stream.
@@ -79,6 +80,9 @@ func newWriter(to destination, fleet string, recipients []string) (*Writer, erro
 	}
 	return w, nil
 }
+
+// NameFormations sets [Manifest.Formations].
+func (w *Writer) NameFormations(formations []witness.Formation) { w.manifest.Formations = formations }
 
 // Discard deletes the files of a backup that has not been finished.
 func (w *Writer) Discard() {

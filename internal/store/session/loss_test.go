@@ -1,10 +1,12 @@
 package session
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 func storeThatNotesLosses() *Store {
@@ -19,7 +21,7 @@ func subscribeToBoth(s *Store, name string) {
 }
 
 func recoverWithLoss(s *Store) {
-	s.AccountForConsumers(s.LossCeiling(), 0, true, false)
+	s.AccountForConsumers(s.LossCeiling(), 0, "", true, false)
 	s.NumberRestore(0, 7)
 	s.RenumberEvents()
 	s.ReportLostEvents()
@@ -165,7 +167,7 @@ func TestANewConsumerIsToldOfNoLossIfTheLogHadEverySubscription(t *testing.T) {
 			if c.lacksOne {
 				subscribeToBoth(latest, "new")
 			}
-			s.AccountForConsumers(s.LossCeiling(), latest.LossCeiling(), true, c.whole)
+			s.AccountForConsumers(s.LossCeiling(), latest.LossCeiling(), latest.KnownConsumers(), true, c.whole)
 			s.NumberRestore(latest.LossCeiling(), 7)
 			if s.LossCeiling() <= latest.LossCeiling() {
 				t.Error("the records would hide the next arrivals")
@@ -204,6 +206,69 @@ func TestAConsumerThatWasLostIsToldAfterItsGroupIsEmptied(t *testing.T) {
 		subscribeToBoth(target, "in the source")
 		for name, want := range map[string]int64{"in both": 1, "in the source": 1, "told": 0} {
 			expectMissed(t, target, name, want)
+		}
+	}
+}
+
+func storeThatNamesConsumers() *Store {
+	s := New()
+	s.RaiseLevel(ConsumersLevel)
+	return s
+}
+
+func TestANewConsumerIsNotToldOfTheLossOfAnothersSubscription(t *testing.T) {
+	latest := storeThatNamesConsumers()
+	subscribeToBoth(latest, "kept")
+	s := reload(t, latest)
+	subscribeToBoth(latest, "lost")
+	s.AccountForConsumers(s.LossCeiling(), latest.LossCeiling(), latest.KnownConsumers(), true, true)
+	s = reload(t, s)
+	do(s, Op{Kind: Unsubscribe, Fence: AnyAnchor, Key: []byte("kept")})
+	for _, name := range []string{"new", "lost", "kept"} {
+		subscribeToBoth(s, name)
+		expectMissed(t, s, name, int64(bit(name == "lost")))
+	}
+}
+
+func TestTheWitnessesHearOfLostConsumersThatAParcelBrings(t *testing.T) {
+	everything := &keyspace.Move{FirstGroups: 1, Target: 1, HashSlots: []keyspace.Range{{Last: keyspace.HashSlots - 1, Group: 1, Epoch: 1}}}
+	source, target, old := storeThatNamesConsumers(), storeThatNamesConsumers(), storeThatNamesConsumers()
+	source.lostConsumers.marks = []uint64{source.feed.markOf([]byte("lost"))}
+	do(source, *MoveOp(Freeze, everything))
+	deliver(t, everything, &source, &target, func(**Store) {})
+	old.AccountForConsumers(old.LossCeiling(), target.LossCeiling(), target.KnownConsumers(), true, true)
+	if l := old.lostConsumers; l.anyone || len(l.marks) != 1 {
+		t.Errorf("a log from before the parcel takes these for lost: %+v", l)
+	}
+}
+
+func TestMoreLostConsumersThanARecordHoldsAreAllTold(t *testing.T) {
+	latest, s := storeThatNamesConsumers(), storeThatNamesConsumers()
+	for mark := range uint64(maxLostMarks) {
+		latest.lostConsumers.marks = append(latest.lostConsumers.marks, mark)
+	}
+	if size := len(latest.KnownConsumers()); size != witness.MaxConsumersBytes {
+		t.Errorf("the most that a store names take %d bytes", size)
+	}
+	subscribeToBoth(latest, "lost")
+	s.AccountForConsumers(s.LossCeiling(), latest.LossCeiling(), latest.KnownConsumers(), true, true)
+	subscribeToBoth(s, "lost")
+	expectMissed(t, s, "lost", 1)
+}
+
+func TestAWitnessBelowTheirLevelNeitherInvitesNorLogsConsumers(t *testing.T) {
+	for _, level := range []int{ConsumersLevel - 1, ConsumersLevel} {
+		s := New()
+		s.ForgetRecords(1)
+		s.RaiseLevel(level)
+		q := witness.Request{Op: witness.Create, Ticket: 1, Base: witness.Position{Founding: witness.Founding{Era: 1}}}
+		do(s, s.RecordsOp(&q, nil))
+		q.Op, q.Ceilings.Consumers = witness.Note, "names"
+		op := s.RecordsOp(&q, nil)
+		reply := do(s, op).Records
+		logged := bytes.Contains(op.Value, []byte("names"))
+		if want := level == ConsumersLevel; reply.Status != witness.OK || reply.KeepsConsumers() != want || logged != want {
+			t.Errorf("at level %d it answers %v, invites them: %v, and logs them: %v", level, reply.Status, reply.KeepsConsumers(), logged)
 		}
 	}
 }

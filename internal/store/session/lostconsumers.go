@@ -1,8 +1,10 @@
 package session
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -10,8 +12,12 @@ import (
 )
 
 // A consumer whose subscription was lost looks like a new one. So a store counts the consumers that arrive, and its
-// witnesses know that count. A founding whose log has seen them all knows which it drops, if any. Otherwise it may have lost anyone.
+// witnesses know that count. With each new count they are told who is subscribed, or has yet to hear of a loss. So a founding
+// that has all of the group's records knows which consumers it drops. Otherwise it may have lost anyone. spec/consumers.pml models this.
 // A group that gives up its last hash slots passes this knowledge on with them.
+
+// ConsumersLevel is the feature level from which a group sends those names, and from which a witness keeps them.
+const ConsumersLevel = SeventhLevel
 
 type lostConsumers struct {
 	arrivals uint64
@@ -80,16 +86,53 @@ func (s *Store) LossCeiling() uint64 {
 	return min(s.lostConsumers.arrivals+1, maxArrivals)<<arrivalsShift | s.RestoreNumber()%(1<<arrivalsShift)
 }
 
+// marksFollow begins what [Store.KnownConsumers] returns, so that this is not empty even if there are none.
+const marksFollow = "\x01"
+
+// KnownConsumers is what the store's witnesses must know beside its [Store.LossCeiling]: the marks of all who must be
+// told if this store is lost. None is added until that ceiling rises. It is empty if they could be anyone.
+func (s *Store) KnownConsumers() string {
+	l := s.lostConsumers
+	if s.level < ConsumersLevel || l.anyone {
+		return ""
+	}
+	l = l.with(false, s.consumersMarks())
+	if l.anyone {
+		return ""
+	}
+	encoded := []byte(marksFollow)
+	for _, mark := range l.marks {
+		encoded = binary.LittleEndian.AppendUint64(encoded, mark)
+	}
+	return string(encoded)
+}
+
+// lacks returns the marks of those among some [Store.KnownConsumers] that this store does not have, and whether they are known.
+func (s *Store) lacks(consumers string) (marks []uint64, known bool) {
+	encoded, known := strings.CutPrefix(consumers, marksFollow)
+	present := s.consumersMarks()
+	for ; len(encoded) >= 8; encoded = encoded[8:] {
+		if mark := binary.LittleEndian.Uint64([]byte(encoded[:8])); !slices.Contains(present, mark) {
+			marks = append(marks, mark)
+		}
+	}
+	return marks, known && encoded == ""
+}
+
 // AccountForConsumers is part of a founding that an operator has ordered. own is the [Store.LossCeiling] of
-// the log on which it is made, and witnessed that of its records. If whole, those cover every confirmed write.
-func (s *Store) AccountForConsumers(own, witnessed uint64, losesWrites, whole bool) {
+// the log on which it is made, and witnessed that of its records, which have these consumers. If whole, those cover every confirmed write.
+func (s *Store) AccountForConsumers(own, witnessed uint64, consumers string, losesWrites, whole bool) {
 	if s.level < LossesLevel {
 		return
 	}
 	l := &s.lostConsumers
 	own, witnessed = own>>arrivalsShift, witnessed>>arrivalsShift
-	if losesWrites {
-		*l = l.with(!whole || own == 0 || own < witnessed || witnessed >= maxArrivals, nil)
+	switch marks, known := s.lacks(consumers); {
+	case !losesWrites:
+	case !whole || witnessed >= maxArrivals:
+		*l = l.with(true, nil)
+	case own == 0 || own < witnessed:
+		*l = l.with(!known, marks)
 	}
 	if losesWrites || own < witnessed {
 		l.arrivals = max(l.arrivals, witnessed) + arrivalsLeap
@@ -138,4 +181,7 @@ func (s *Store) unpackLostConsumers(body []byte) {
 		}
 	}
 	s.lostConsumers = s.lostConsumers.with(source.anyone, source.marks)
+	if s.level >= ConsumersLevel {
+		s.lostConsumers.arrivals++ // so that the witnesses hear of them
+	}
 }

@@ -14,6 +14,10 @@ const WitnessLevel = 5
 
 // RecordsOp returns the op that performs a request. It is a read if the request would not change the store as it is now.
 func (s *Store) RecordsOp(q *witness.Request, scratch []byte) Op {
+	if q.Ceilings.Consumers != "" && s.level < ConsumersLevel { // it was not invited, and a follower may be unable to parse it
+		plain := *q
+		plain.Ceilings.Consumers, q = "", &plain
+	}
 	op := Op{Kind: ChangeRecords, Value: q.Append(scratch[:0])}
 	if s.records == nil || s.records.OnlyReads(q) {
 		op.Kind = ReadRecords
@@ -48,6 +52,7 @@ func (s *Store) useRecords(op *Op, res *Result) Status {
 		s.recordsReply = q.Refuse(witness.Unavailable)
 	} else {
 		s.records.PinsSources = s.level >= pinsSourcesLevel
+		s.records.KeepsConsumers = s.level >= ConsumersLevel
 		s.recordsReply = s.records.Apply(&q)
 	}
 	res.Records = &s.recordsReply

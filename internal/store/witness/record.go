@@ -6,6 +6,7 @@
 //	request.go               the operations, and their replies
 //	table.go, note.go        what they do
 //	doubt.go                 what is left of them after a restart from too few disks
+//	consumers.go             what a founding learns of the consumers that its log lacks
 //	wire.go, snapshot.go     how all of it is sent, logged and stored
 //
 // The package does no I/O and reads no clock. spec/witness.pml models it.
@@ -106,12 +107,18 @@ type Ceilings struct {
 	Born writeid.Set `json:"born"`
 	// Restores is opaque here. By it a founding numbers a restore, and learns whether its log lacks a consumer.
 	Restores uint64 `json:"restores,omitzero"`
+	// Consumers is opaque too. It says who they were as of that very Restores, or is empty. Only a witness that [Reply.KeepsConsumers] may be sent it.
+	Consumers string `json:"-"`
 }
 
 // Max returns the higher of each ceiling.
 func (c Ceilings) Max(other Ceilings) Ceilings {
 	c.Born.Include(&other.Born)
-	return Ceilings{max(c.Counter, other.Counter), c.Born, max(c.Restores, other.Restores)}
+	if other.Restores > c.Restores || other.Restores == c.Restores && c.Consumers == "" {
+		c.Restores, c.Consumers = other.Restores, other.Consumers
+	}
+	c.Counter = max(c.Counter, other.Counter)
+	return c
 }
 
 // A Record is what one witness knows of one data group.

@@ -150,6 +150,7 @@ type Reply struct {
 	Pledged *Pledged
 	// Ticket lets one Create through, unless another record of the group is created or deleted here first.
 	// So a late copy of a Create cannot bring back a record that was deleted or lost. After a Bid or a Pledge it is the ballot.
+	// After a note, see KeepsConsumers.
 	Ticket uint64
 	// Quiet is how long ago the witness's leader last gave the group a receipt. It is not replicated, and may only decide when.
 	Quiet time.Duration

@@ -11,6 +11,8 @@ type Table struct {
 	ballot      uint64 // the highest that was bid
 	// PinsSources keeps first in Granted, and never drops, the last era that a founder has gone on from. It is not stored.
 	PinsSources bool
+	// KeepsConsumers invites notes with Ceilings.Consumers. It is not stored either.
+	KeepsConsumers bool
 }
 
 // A group is what a table has of one data group.
@@ -76,6 +78,9 @@ func (t *Table) Apply(q *Request) Reply {
 		reply.Ticket = t.ballot
 	} else if r := t.find(q); r != nil {
 		reply.Owner, reply.Base, reply.End, reply.Digest = r.Owner, r.Base, r.End().Index, r.digest
+		if q.Op == Note && t.KeepsConsumers {
+			reply.Ticket = ticketKeepsConsumers
+		}
 		if q.Op == Take && reply.Status == OK && len(q.Proof) > 0 && len(r.Granted) > 0 {
 			reply.Pass = r.pass
 		}
@@ -106,13 +111,16 @@ func (t *Table) read(q *Request) Reply {
 	return reply
 }
 
-// All returns the reply to a Read of each group that has had a record here. The entries of the tails are blank.
+// All returns the reply to a Read of each group that has had a record here. The entries of the tails are blank, the consumers
+// are left out, and its Pass is the group's [Formation].
 func (t *Table) All() map[int]*Reply {
 	all := map[int]*Reply{}
-	for group := range t.groups {
+	for group, g := range t.groups {
 		all[group] = new(t.read(&Request{Op: Read, Group: group}))
-		for _, r := range all[group].Records {
+		all[group].Pass = Pass(g.formation())
+		for i, r := range all[group].Records {
 			clear(r.Tail)
+			all[group].Records[i].Ceilings.Consumers = ""
 		}
 	}
 	return all

@@ -19,7 +19,7 @@ import (
 //	founding   era, 8 bytes
 //	list       a series of: witness id
 //	holdings   a series of: first last epoch state target; and a series of groups
-//	ceilings   counter born
+//	ceilings   counter born restores [consumers]; the count of born has hasConsumers added if those follow
 //
 // An awaited run is written as an owned one, with its target plus one. So a witness of any feature level keeps it.
 
@@ -27,13 +27,16 @@ import (
 const (
 	maxProof    = 1 << 20
 	maxHoldings = 20 * keyspace.HashSlots
-	maxRecord   = MaxTail + maxHoldings + 4<<10
+	maxRecord   = MaxTail + maxHoldings + MaxConsumersBytes + 4<<10
 	// MaxRequest and MaxReply are more than the length of any.
 	MaxRequest = maxRecord + maxProof
 	MaxReply   = (MaxRecords + 1) * maxRecord
 	// maxIndex keeps the end of a tail from overflowing.
 	maxIndex = math.MaxInt64
 )
+
+// hasConsumers is above any count of spans.
+const hasConsumers = 64
 
 // ErrMalformed means that some bytes are not what they should encode, or pass a bound.
 var ErrMalformed = errors.New("a witness's request, reply or record is malformed")
@@ -153,11 +156,19 @@ func (p Position) append(buf []byte) []byte {
 }
 
 func (c Ceilings) append(buf []byte) []byte {
-	buf = binfmt.AppendNumbers(buf, c.Counter, uint64(len(c.Born.Spans())))
+	count := len(c.Born.Spans())
+	if c.Consumers != "" {
+		count += hasConsumers
+	}
+	buf = binfmt.AppendNumbers(buf, c.Counter, uint64(count))
 	for _, births := range c.Born.Spans() {
 		buf = binfmt.AppendNumbers(buf, uint64(births.First), uint64(births.Last))
 	}
-	return binfmt.AppendNumbers(buf, c.Restores)
+	buf = binfmt.AppendNumbers(buf, c.Restores)
+	if c.Consumers != "" {
+		buf = binfmt.AppendBytes(buf, []byte(c.Consumers))
+	}
+	return buf
 }
 
 func appendEntry(entry, buf []byte) []byte { return binfmt.AppendBytes(buf, entry) }
@@ -210,14 +221,18 @@ func (d *decoder) founding() Founding { return Founding{d.Number(), [8]byte(d.Fi
 func (d *decoder) position() Position { return Position{d.founding(), d.Number(), d.index()} }
 func (d *decoder) ceilings() Ceilings {
 	c := Ceilings{Counter: d.Number()}
-	n := d.Number()
-	d.Require(n <= writeid.MaxSpans)
-	for ; n > 0 && !d.Failed(); n-- {
+	count := d.Int(hasConsumers + writeid.MaxSpans)
+	d.Require(count%hasConsumers <= writeid.MaxSpans)
+	for n := count % hasConsumers; n > 0 && !d.Failed(); n-- {
 		births := writeid.Span{First: writeid.Birth(d.Number()), Last: writeid.Birth(d.Number())}
 		d.Require(births.Valid())
 		c.Born.Add(births)
 	}
 	c.Restores = d.Number()
+	if count >= hasConsumers {
+		c.Consumers = string(d.Bytes())
+		d.Require(c.Consumers != "" && len(c.Consumers) <= MaxConsumersBytes)
+	}
 	return c
 }
 

@@ -21,6 +21,11 @@ func TestTheEncodingsArePinned(t *testing.T) {
 	}
 	b := newBench(t)
 	b.expect(OK, note(first, 11, 5, 5, 6))
+	golden.Check(t, "consumers", fmt.Sprintf("%x\n", q.Ceilings.append(nil)))
+	q.Ceilings.Consumers = ""
+	for i := range r.Records {
+		r.Records[i].Ceilings.Consumers = ""
+	}
 	golden.Check(t, "wire", fmt.Sprintf("request %x\nreply %x\ntable %x\n%q\n%q\n", q.Append(nil), r.Append(nil), b.Items(), opNames, statusNames))
 }
 

@@ -1,0 +1,6 @@
+# A gateway's test restores another fleet's backup
+
+`TestAFirstSubscriptionReportsNoLossForAnEarlierRestore` needs a group that tells every new consumer of a loss. It got one by restoring a fleet's own backup over empty disks, which was [the bug](../bugs/every-later-consumer-is-told-of-a-loss.md).
+It now restores another fleet's backup, where that is right. Its assertions are unchanged.
+
+**Second reader.** None yet.
