@@ -219,3 +219,16 @@ func TestAnExchangeThatNoOrderOfFoundingsKeepsNeedsASalvage(t *testing.T) {
 		stillHas(f, 1, "other")
 	})
 }
+
+func TestASavedLogGoesBeforeTheParcelOfASourceThatHasLess(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAcross(f, func() { moveTo(f, 1) })
+		saved := f.Salvage(examineAll(f).Found[0])
+		f.Destroy(f.World, noDisks)
+		staysLatched(f.World)
+		e := examineAll(f)
+		e.Saved = saved
+		carryOut(f, rescue.NewPlan(f.operator(), e, false))
+		stillHas(f, 1, "ue")
+	})
+}

@@ -145,8 +145,7 @@ func (p *Plan) parcelFor(g *GroupPlan, source int) []keyspace.Range {
 		return nil
 	}
 	hashSlots := keyspace.Select(g.Missing, func(hashSlot int) bool {
-		epoch := g.Ownership.Map.Epoch(hashSlot)
-		return g.Ownership.Serves(hashSlot) && latest(p.known, hashSlot, epoch).rank(hashSlot) <= epoch // or a file has it from after the move
+		return g.Ownership.Serves(hashSlot) && !p.hasSavedBetter(source, hashSlot, g.Ownership.Map.Epoch(hashSlot))
 	})
 	narrowTo := func(from *keyspace.Ownership) {
 		hashSlots = keyspace.Select(hashSlots, func(hashSlot int) bool { return from.IsFrozen(hashSlot) && from.Map.Agrees(g.Ownership.Map, hashSlot) })

@@ -131,6 +131,16 @@ func choose(copies []*Copy, lacking []keyspace.Range) (chosen []Salvage) {
 	return chosen
 }
 
+// hasSavedBetter reports whether a file has a later copy of a hash slot than a source would send to some epoch.
+func (p *Plan) hasSavedBetter(source, hashSlot int, epoch uint32) bool {
+	best := latest(p.known, hashSlot, epoch)
+	if best == nil || best.Saved == "" || best.rank(hashSlot) != epoch {
+		return best.rank(hashSlot) > epoch
+	}
+	f := p.findingOf(source)
+	return f != nil && f.Log != nil && best.Last.Compare(f.Survey.Slots[f.Survey.Winner].Last) > 0
+}
+
 // holdersFor returns the other groups from whose processes a group would take copies, if it got every parcel that it could.
 func (p *Plan) holdersFor(g *GroupPlan) (groups []int) {
 	lacks := g.Losses
