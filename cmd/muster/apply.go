@@ -59,6 +59,9 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 			return fmt.Errorf("%w, or pass --force. Nothing has been published", err)
 		}
 	}
+	if err := checkMayRetire(ctx, published, f); err != nil {
+		return err
+	}
 	dropsOperator := f.DropsOperator()
 	if !c.Force && dropsOperator {
 		if err := exchange.CheckHeard(); err != nil {

@@ -57,7 +57,10 @@ func (c *migrateCmd) Run(ctx context.Context) error {
 		defer stop()
 		fmt.Printf("No voter is running, so this starts them all, and stops them again. `%s` then serves the fleet.\n", u.Command("up", ""))
 	}
-	return (&upgrade.Migration{Upgrade: u, Unchecked: c.Unchecked, Confirm: c.Confirm}).Run(ctx)
+	if err := (&upgrade.Migration{Upgrade: u, Unchecked: c.Unchecked, Confirm: c.Confirm}).Run(ctx); err != nil {
+		return err
+	}
+	return tellRotationsDue(f.Dir)
 }
 
 // runForNow runs a whole fleet on this machine, as `muster up` would.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,6 +125,9 @@ func (publisher) RenewHintKey(ctx context.Context, f *fleet.Config) error {
 }
 
 func (c *relocateFlags) carryOut(ctx context.Context, r *upkeep.Relocator, from *fleet.Config, moves []fleet.Relocation) error {
+	if err := checkMayRetire(ctx, from, from.Relocated(moves...)); err != nil {
+		return err
+	}
 	fmt.Printf("The plan for %s:\n", from.Name)
 	upkeep.PrintRelocations(printer(), from, moves)
 	if c.DryRun {
@@ -143,7 +147,7 @@ func (c *relocateFlags) carryOut(ctx context.Context, r *upkeep.Relocator, from 
 		fmt.Println("The witnesses have left the groups' hosts. Delete every earlier snapshot and image of those hosts: " +
 			"they hold the witnesses too, so they would serve their old data if they were restored.")
 	}
-	return err
+	return cmp.Or(err, tellRotationsDue(from.Dir))
 }
 
 func resume(err error) error {

@@ -1,2 +1,2 @@
-// Package upgrades takes fleets of the last release's real binary to this build. Run its tests with -tags full.
+// Package upgrades takes fleets of earlier releases' real binaries to this build. Run its tests with -tags full.
 package upgrades

@@ -84,6 +84,14 @@ func (c *Config) Arrived(voters ...Voter) *Config {
 	return next
 }
 
+// Relocated returns the configuration in which some moves have ended. Only its hosts are exact, and not its ports.
+func (c *Config) Relocated(moves ...Relocation) *Config {
+	for _, m := range moves {
+		c = c.WithSecondHomeAt(m.Voter, JoinAddr(m.To, c.freePort(m.Group, m.To, nil))).Arrived(m.Voter)
+	}
+	return c
+}
+
 // Stayed returns the configuration in which these slots have only their first homes.
 func (c *Config) Stayed(voters ...Voter) *Config {
 	next := c.clone()

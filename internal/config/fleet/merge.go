@@ -177,6 +177,7 @@ func (d *draft) mergeUsers(m *merger, theirFiles bundle.Files) error {
 		their, _ := theirs.Find(u.Name)
 		return their == nil && m.theirs[removedItem+u.Name]
 	})
+	mine.Retire(theirs.Retired...)
 	mine.EverNamed = mine.EverNamed || theirs.EverNamed
 	return d.setPasswords(mine, passwords)
 }

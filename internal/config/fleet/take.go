@@ -253,11 +253,12 @@ func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Tak
 		return t, nil
 	}
 	keys, host := c.keys(host)
+	accept := func(files bundle.Files, next *Config) error { return c.checkNotLeftBehind(files, next, host) }
 	if t.Relation == bundle.Newer && host != "" && c.KeepsPacketsOf(b) {
 		if own, _ := c.readBundle(bundleFile, bundle.Parse); own != nil {
 			b.Borrow(own)
 		}
-		if _, err := c.unpackAndInstall(b, keys, nil, host); !errors.Is(err, bundle.ErrNoPacket) {
+		if _, err := c.unpackAndInstall(b, keys, nil, host, accept); !errors.Is(err, bundle.ErrNoPacket) {
 			return t, err
 		}
 	}
@@ -273,7 +274,7 @@ func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Tak
 		}
 	}
 	t.Missing = b.Missing()
-	t.Kept, err = c.unpackAndInstall(b, keys, had, host)
+	t.Kept, err = c.unpackAndInstall(b, keys, had, host, accept)
 	return t, err
 }
 
@@ -291,7 +292,7 @@ func (c *Config) Unpack(ctx context.Context) (kept []string, err error) {
 		return nil, cmp.Or(err, ErrNoBundle)
 	}
 	keys, host := c.keys("")
-	return c.unpackAndInstall(own, keys, nil, host)
+	return c.unpackAndInstall(own, keys, nil, host, nil)
 }
 
 // ErrWrongJoin is wrapped by Join's error if the fault is in the file.
@@ -333,7 +334,7 @@ func (c *Config) Join(ctx context.Context, path string, check func(host string) 
 			cmp.Or(err, fmt.Errorf("%s is missing", c.BundlePath())), path)
 	}
 	keys, _ := c.keys("")
-	_, err = c.unpackAndInstall(b, append(keys, key.Key), nil, key.Host)
+	_, err = c.unpackAndInstall(b, append(keys, key.Key), nil, key.Host, nil)
 	return key.Host, err
 }
 
@@ -353,17 +354,24 @@ func (c *Config) checkJoin(b *bundle.Bundle, host string, check func(string) err
 	return nil
 }
 
+// unpackAndInstall lets accept refuse the files, unless that is nil.
 func (c *Config) unpackAndInstall(
-	b *bundle.Bundle, keys []ed25519.PrivateKey, had bundle.Files, host string,
+	b *bundle.Bundle, keys []ed25519.PrivateKey, had bundle.Files, host string, accept func(bundle.Files, *Config) error,
 ) (kept []string, err error) {
 	files, err := unpack(b, keys)
 	if err != nil {
 		return nil, err
 	}
-	if next, err := checkFiles(c.Dir, files); err != nil {
+	next, err := checkFiles(c.Dir, files)
+	if err != nil {
 		return nil, fmt.Errorf("this build cannot use the bundle's files: %w", err)
 	} else if next.Name != b.Trust.Fleet {
 		return nil, fmt.Errorf("the bundle is of %s, and its fleet.toml of %s", b.Trust.Fleet, next.Name)
+	}
+	if accept != nil {
+		if err := accept(files, next); err != nil {
+			return nil, err
+		}
 	}
 	return c.install(b, files, had, host)
 }

@@ -21,6 +21,9 @@ type List struct {
 	Users []User `json:"users,omitempty"`
 	// EverNamed is set by the first named user, and stays set. See [Table.Authenticate].
 	EverNamed bool `json:"ever_named,omitempty"`
+	// Retired are the credentials that old snapshots of the hosts accept. They still work, until they are rotated.
+	// The list only grows. No release up to edbca18c takes a bundle that has it, so its restored hosts learn no later credential.
+	Retired []Hash `json:"retired_sha256,omitempty"`
 }
 
 // Parse refuses a file that is cut short. It also refuses a field that it

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
@@ -31,7 +32,7 @@ func CheckUpgraded(groups []*Group, level int) error {
 type Rollback struct {
 	// Level is the highest feature level that a group has used. That group refuses any build below it.
 	Level int `json:"feature_level"`
-	// Closed means that this is the level of the newest build that runs.
+	// Closed means that this is the level of the newest build that runs, or that no build of this level can read the fleet's files.
 	Closed bool   `json:"closed"`
 	Says   string `json:"says"`
 }
@@ -60,6 +61,15 @@ func RollbackOf(groups []*Group) Rollback {
 		r.Says = fmt.Sprintf("rollback open to builds of feature level %d or later", r.Level)
 	}
 	return r
+}
+
+// With allows for a fleet's files: no earlier build can read a list of retired credentials.
+func (r Rollback) With(f *fleet.Config) Rollback {
+	if list, _ := f.Users(); r.Says == "" || r.Closed || len(list.Retired) == 0 { // a monitor's folder has no users
+		return r
+	}
+	return Rollback{Level: r.Level, Closed: true,
+		Says: fmt.Sprintf("rollback closed to builds below feature level %d, since users.json lists retired credentials", session.SeventhLevel)}
 }
 
 // predatesWitnesses reports whether a group shows any sign of having run a release that had none.

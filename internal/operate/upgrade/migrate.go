@@ -16,6 +16,7 @@ import (
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
@@ -56,6 +57,8 @@ func (m *Migration) Run(ctx context.Context) error {
 				m.Command("migrate", "--files-only"))
 		} else if _, err := m.awaitPlans(ctx); err != nil {
 			return fmt.Errorf("%w\nNothing has been changed", err)
+		} else if err := admin.CheckUpgraded(m.LookAtAll(ctx), session.SeventhLevel); err != nil { // which reads retired credentials
+			return err
 		} else if err := m.AddWitnesses(ctx); err != nil {
 			return err
 		}

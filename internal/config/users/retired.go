@@ -1,0 +1,57 @@
+package users
+
+import "slices"
+
+// Credentials returns the hashes of every password and certificate that reaches some key.
+func (l *List) Credentials() []Hash {
+	hashes := slices.Clone(l.Default)
+	for _, u := range l.Users {
+		if u.Role.HasKeys() {
+			hashes = append(hashes, u.Hashes...)
+		}
+	}
+	return hashes
+}
+
+// Retire adds to [List.Retired].
+func (l *List) Retire(hashes ...Hash) {
+	for _, h := range hashes {
+		if !l.isRetired(h) {
+			l.Retired = append(l.Retired, h)
+		}
+	}
+}
+
+func (l *List) isRetired(h Hash) bool { return slices.Contains(l.Retired, h) }
+
+// HasSuccessors reports whether some credentials have been retired, and others have been made since.
+func (l *List) HasSuccessors() bool {
+	return len(l.Retired) > 0 && slices.ContainsFunc(l.Credentials(), func(h Hash) bool { return !l.isRetired(h) })
+}
+
+// A Rotation is the next step for a user that still has a retired credential.
+type Rotation struct {
+	User string
+	// Step is "begin" or "finish".
+	Step string
+}
+
+// RotationsDue leaves out the users that reach no key.
+func (l *List) RotationsDue() (due []Rotation) {
+	consider := func(name string, hashes []Hash) {
+		switch {
+		case !slices.ContainsFunc(hashes, l.isRetired):
+		case len(hashes) == 1:
+			due = append(due, Rotation{name, "begin"})
+		default: // if the second is retired too, another rotation follows
+			due = append(due, Rotation{name, "finish"})
+		}
+	}
+	consider(Default, l.Default)
+	for _, u := range l.Users {
+		if u.Role.HasKeys() {
+			consider(u.Name, u.Hashes)
+		}
+	}
+	return due
+}

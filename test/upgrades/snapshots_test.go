@@ -1,0 +1,201 @@
+//go:build full
+
+package upgrades
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+)
+
+// In these tests every host of the groups goes back to a snapshot that is a whole fleet, with its binary.
+
+func TestHostsThatGoBackToAReleaseWithoutWitnessesAdmitNoClient(t *testing.T) {
+	withOlderFleet(t, "--groups 1 "+onHosts, func(f *older) {
+		ups := f.bootHosts()
+		old := []login{f.defaultLogin(), f.newLogin("add", "smf", "--role", "write")}
+		goBack := f.snapshotHosts(ups)
+		f.Binary = f.ours
+		f.install(f.ours, slices.Concat(dataHosts, witnessHosts)...)
+		ups = f.startHosts(dataHosts...)
+		f.awaitProcesses()
+		migration := f.beginCommand("migrate", "--witness-hosts", strings.Join(witnessHosts, ",")).await("--join")
+		f.startHosts(witnessHosts...)
+		<-migration.await("This is not finished").ended
+		f.AwaitStatus("rollback closed")
+
+		renewed := f.rotateAsStatusSays(old)
+		goBack(ups)
+		f.expectOnlyAdmitted(old, renewed)
+	})
+}
+
+func TestHostsThatGoBackToWhenTheyHeldTheWitnessesAdmitNoClient(t *testing.T) {
+	for name, program := range map[string]func(testing.TB) string{"the last release": rigtest.LastRelease, "this build": rigtest.Binary} {
+		t.Run(name, func(t *testing.T) {
+			withFleetOf(t, program(t), "--groups 1 --witnesses-share-hosts "+onHosts, func(f *older) {
+				ups := f.bootHosts()
+				old := []login{f.defaultLogin(), f.newLogin("add", "smf", "--role", "write"), f.newLogin("add", "upf", "--role", "read", "--certificate")}
+				f.MustRun("user", "add", "prometheus", "--role", "monitor")
+				for _, host := range witnessHosts {
+					f.MustRun("host", "add", "--for-witnesses", host)
+				}
+				f.install(f.ours, witnessHosts...)
+				f.startHosts(witnessHosts...)
+				f.Binary = f.ours
+				if f.theirs != f.ours {
+					f.MustFail("upgrade every voter first", "rebalance")
+				}
+				goBack := f.snapshotHosts(ups)
+				f.install(f.ours, dataHosts...)
+				ups = f.startHosts(dataHosts...)
+				f.MustRun("status", "--wait", f.Patience.String())
+				must(t, rig.Says(f.MustRun("rebalance"), "This is not finished"))
+
+				renewed := f.rotateAsStatusSays(old)
+				ups = goBack(ups)
+				f.expectOnlyAdmitted(old, renewed)
+
+				// The right binary alone does not let them catch up, and new join files do.
+				kill(ups)
+				f.install(f.ours, dataHosts...)
+				ups = f.startHosts(dataHosts...)
+				must(t, rig.Says(f.expectOnlyAdmitted(old, renewed), "First stop `muster up`"))
+				kill(ups)
+				for _, host := range dataHosts {
+					f.MustRun("host", "add", host)
+				}
+				f.startHosts(dataHosts...)
+				f.AwaitStatus("muster recover")
+				if reply := f.get(f.Config.Addr(0, 0), renewed[0]); !strings.Contains(reply, "CLUSTERDOWN") {
+					t.Errorf("a latched voter says %s", reply)
+				}
+			})
+		})
+	}
+}
+
+// snapshotHosts stops the groups' hosts. The function that it returns stops them again, and starts them as they are now.
+func (f *older) snapshotHosts(ups []*daemon) (goBack func([]*daemon) []*daemon) {
+	for _, up := range ups {
+		up.stop(syscall.SIGTERM)
+	}
+	snapshots := map[string]string{}
+	for _, host := range dataHosts {
+		snapshots[host] = f.Copy(filepath.Join(f.Root, host))
+	}
+	return func(ups []*daemon) []*daemon {
+		kill(ups)
+		f.install(f.theirs, dataHosts...)
+		for _, host := range dataHosts {
+			f.Restore(filepath.Join(f.Root, host), snapshots[host])
+		}
+		return f.startHosts(dataHosts...)
+	}
+}
+
+// A login has a password, or else the file of a certificate.
+type login struct{ user, password, certificate string }
+
+func (f *older) defaultLogin() login {
+	passwords := strings.Fields(string(require.File(f.t, f.Config.PasswordsPath())))
+	return login{user: "default", password: passwords[len(passwords)-1]}
+}
+
+// newLogin runs `muster user`. If the last argument is --certificate, it names a file.
+func (f *older) newLogin(args ...string) login {
+	l := login{user: args[1]}
+	if args[len(args)-1] == "--certificate" {
+		l.certificate = filepath.Join(f.EmptyDir(), "user.pem")
+		f.MustRun("user", append(args, l.certificate)...)
+		return l
+	}
+	words := strings.Fields(f.MustRun("user", args...))
+	l.password = words[len(words)-1]
+	return l
+}
+
+// rotateAsStatusSays requires that the status fails, and names each step, until every login has been replaced.
+func (f *older) rotateAsStatusSays(old []login) (renewed []login) {
+	f.MustRun("status", "--wait", f.Patience.String(), "--only", "voters,witnesses,bundle")
+	for _, l := range old {
+		for _, step := range []string{"begin", "finish"} {
+			command := []string{"user", "rotate", l.user, step}
+			if l.user == "default" {
+				command = []string{"rotate", "password", step}
+			}
+			f.MustFail("muster "+strings.Join(command, " "), "status", "--wait", "1ms")
+			switch {
+			case step == "finish":
+				f.Await("the rotation ends", func() error {
+					_, err := f.Run(command[0], command[1:]...)
+					return err
+				})
+			case l.user == "default":
+				f.MustRun(command[0], command[1:]...)
+				renewed = append(renewed, f.defaultLogin())
+			case l.certificate != "":
+				renewed = append(renewed, f.newLogin("rotate", l.user, step, "--certificate"))
+			default:
+				renewed = append(renewed, f.newLogin(command[1:]...))
+			}
+		}
+	}
+	f.expectUpgraded()
+	f.MustRun("status", "--wait", f.Patience.String())
+	return renewed
+}
+
+// expectOnlyAdmitted offers the groups' hosts the latest files, and returns what that command said.
+func (f *older) expectOnlyAdmitted(old, renewed []login) (said string) {
+	isRefusal := regexp.MustCompile("WRONGPASS|NOAUTH|tls: ").MatchString
+	for _, addr := range f.Config.Voters[0] {
+		for _, l := range old {
+			f.Await("an old login is admitted", func() error {
+				if reply := f.get(addr, l); isRefusal(reply) || strings.Contains(reply, "connect") {
+					return errors.New(reply)
+				}
+				return nil
+			})
+		}
+	}
+	out, err := f.Run("apply")
+	for _, addr := range f.Config.Voters[0] {
+		for _, l := range renewed {
+			if reply := f.get(addr, l); !isRefusal(reply) {
+				f.t.Errorf("[stale-read] %s has admitted the new credential of %s, and says %s", addr, l.user, reply)
+			}
+		}
+	}
+	return fmt.Sprint(out, err)
+}
+
+// get returns what a voter says to a stock client's read.
+func (f *older) get(addr string, l login) string {
+	trust, _, err := f.Config.ClientCredentials(fleet.HostOf(addr))
+	must(f.t, err)
+	options := &redis.Options{Addr: addr, TLSConfig: trust.Clone(), MaxRetries: -1, ReadTimeout: f.Patience}
+	if l.certificate == "" {
+		options.Username, options.Password = l.user, l.password
+	} else {
+		pair, err := tls.LoadX509KeyPair(l.certificate, l.certificate)
+		must(f.t, err)
+		options.TLSConfig.Certificates = []tls.Certificate{pair}
+	}
+	c := redis.NewClient(options)
+	defer c.Close()
+	return fmt.Sprint(c.Get(f.t.Context(), "old0").Result())
+}
