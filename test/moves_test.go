@@ -239,3 +239,22 @@ func TestTheStatusDoesNotGiveAwayAMovesOrder(t *testing.T) {
 		t.Errorf("a forged parcel got %d %s", code, reply)
 	}
 }
+
+// The batch has the source's key and the signed order, and no voter of the source has sent it.
+func TestATargetRefusesAParcelThatNoSeatedVoterIsSending(t *testing.T) {
+	g := newTwoGroups(t)
+	g.do("SET", "ue", "kept")
+	m := g.order("ue")
+	source, err := g.Config.Credentials(m.Source, 0)
+	must(t, err)
+	empty := courier.Batch{Move: *m, Of: 1, Pieces: [][]byte{nil}}
+	for range 2 { // the first would only announce it
+		if code, reply := g.post(g.Leader(g.voters[m.Target]...), adminapi.ParcelPath, empty.Encode(source.GroupKey())); code != http.StatusForbidden {
+			t.Errorf("a made-up parcel got %d %s", code, reply)
+		}
+	}
+	g.finish(m)
+	if value, err := g.client.Get(t.Context(), "ue").Result(); value != "kept" {
+		t.Errorf("[lost-write] the key has %q: %v", value, err)
+	}
+}

@@ -47,7 +47,7 @@ func (s *site) play(name string, scene func(*stage)) {
 
 		playing, stop := context.WithCancel(t.Context())
 		defer stop()
-		st := &stage{site: &site{t, s.dir}, fleet: f, log: log, load: load, playing: playing}
+		st := &stage{site: &site{t, s.dir, s.checks}, fleet: f, log: log, load: load, playing: playing}
 		st.clients.Go(func() { load.Load(playing) })
 		for v := range f.All() {
 			st.watch(f.Addr(v.Group, v.Slot), v.Group)

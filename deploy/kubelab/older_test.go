@@ -50,9 +50,17 @@ func TestAFleetWithoutWitnessesIsMigrated(t *testing.T) {
 			kubectl -n core rollout status statefulset/operator --timeout 5m
 			kubectl -n core exec operator-0 -- muster form --timeout 5m`, old)
 		s.awaitWhole()
+		s.checks = "--only voters,hash-slots,routes,witnesses,placement,layout" // the load keeps its password
 		s.play("migrate", func(s *stage) {
 			s.run("%s", s.stepsOf("upgrade.md", "On Kubernetes", "IMAGE", "localhost/muster:v1"))
 			s.await(`muster status --dir fleet --json | jq -e '.unenrolled == null and (.witnesses | length) == 2'`)
 		})
+		for _, step := range []string{"begin", "finish"} {
+			command := "muster rotate password " + step + " --unchecked"
+			s.await(`{ kubectl -n core exec operator-0 -- muster status --wait 1s 2>&1 || true; } | grep '%s'`, command)
+			s.run("%s --dir fleet\n%s | kubectl apply -f -", command, s.manifests())
+		}
+		s.checks = ""
+		s.awaitWhole()
 	})
 }

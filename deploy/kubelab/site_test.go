@@ -22,6 +22,8 @@ const patience = 4 * time.Minute
 type site struct {
 	*testing.T
 	dir string
+	// checks are flags for the last `muster status` of awaitWhole.
+	checks string
 }
 
 func (s *site) try(format string, args ...any) (string, error) {
@@ -129,7 +131,7 @@ func (s *site) awaitWhole() {
 	s.await(`muster status --dir fleet --wait 10s --only voters
 		kubectl get statefulset -A -o json | jq -e 'all(.items[]; .status.readyReplicas == .spec.replicas)'
 		kubectl get node -o json | jq -e '(.items | length) == 9 and all(.items[]; .spec.taints == null)'
-		kubectl -n core exec operator-0 -- muster status --wait 10s`)
+		kubectl -n core exec operator-0 -- muster status --wait 10s %s`, s.checks)
 }
 
 func (s *site) nodeOf(pod string) string {

@@ -9,3 +9,5 @@
 | A log's last record is damaged, and is taken for a torn write | [Fixed in part](a-damaged-last-record-passed-for-a-torn-write.md) | The rest takes a second sync before each acknowledgement |
 | On Kubernetes, `upgrade --files-only waive` does not check that the old voters have restarted | [Fixed since](marks-were-waived-too-early-on-kubernetes.md) | |
 | Clocks that were ahead make IDs too late when that time comes | A script shows it | Once a reply is forgotten, its repeat and a new ID of that birth look the same. The store would have to keep every such ID until the date has passed its birth. An hour ahead is 30 windows' worth of IDs, which would refuse writes as `OOM` instead. Refusing a date that leaps ahead of log time would stop writes whenever slow clocks are corrected. Neither was built |
+
+The hosts that go back to an old release, and the made-up parcel, have been dealt with since: see [old snapshots](old-snapshots-serve-old-data.md) and [the parcel](a-thief-makes-up-a-parcel.md).

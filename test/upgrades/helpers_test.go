@@ -3,6 +3,7 @@
 package upgrades
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,11 +17,14 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/store/keyspace"
 )
 
 var must = require.NoError
@@ -204,4 +208,17 @@ func (d *daemon) await(wants ...string) *daemon {
 func (d *daemon) stop(signal syscall.Signal) {
 	_ = d.Process.Signal(signal) // it may have ended
 	<-d.ended
+}
+
+// freeze has group 0 begin a move, whatever the state of its target.
+func (f *older) freeze(r keyspace.Range) {
+	key, err := f.Config.OperatorKey()
+	must(f.t, err)
+	move := keyspace.Move{Fleet: f.Config.Name, FirstGroups: f.Config.FirstGroups, Target: r.Group, HashSlots: []keyspace.Range{r}}
+	move.Sign(key)
+	f.Await("the source has frozen its hash slots", func() error {
+		var progress adminapi.MoveProgress
+		err := admin.NewClient(f.Config).PostOrder(f.t.Context(), f.Patience, 0, f.Leader(f.group(0)...).Addr(), adminapi.MovePath, move, &progress)
+		return cmp.Or(err, rig.Says(string(progress.Stage), "frozen"))
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -74,4 +75,22 @@ func TestANewFleetsWitnessesBeginAtTheNewestLevel(t *testing.T) {
 		f.boot()
 		f.awaitWitnessesAt(session.NewestLevel)
 	})
+}
+
+// The old source cannot vouch for its parcel.
+func TestAParcelOfTheLastReleaseReachesAnUpgradedGroup(t *testing.T) {
+	for name, flags := range map[string]string{"open": "", "secured": " --client-tls required --client-password required"} {
+		t.Run(name, func(t *testing.T) {
+			withFleetOf(t, rigtest.LastRelease(t), "--groups 2"+flags, func(f *older) {
+				f.boot()
+				f.save("old")
+				rig.Kill(f.group(1)...)
+				f.freeze(keyspace.Range{Last: 4999, Group: 1, Epoch: 1})
+				f.Binary = f.ours
+				rig.RestartAll(f.group(1))
+				f.MustRun("status", "--wait", f.Patience.String(), "--only", "voters,hash-slots")
+				f.expectSaved()
+			})
+		})
+	}
 }

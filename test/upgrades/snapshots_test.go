@@ -80,8 +80,16 @@ func TestHostsThatGoBackToWhenTheyHeldTheWitnessesAdmitNoClient(t *testing.T) {
 				}
 				f.startHosts(dataHosts...)
 				f.AwaitStatus("muster recover")
-				if reply := f.get(f.Config.Addr(0, 0), renewed[0]); !strings.Contains(reply, "CLUSTERDOWN") {
-					t.Errorf("a latched voter says %s", reply)
+				for _, addr := range f.Config.Voters[0] {
+					f.Await("it admits the new credential, and serves nothing", func() error {
+						reply := f.get(addr, renewed[0])
+						if strings.HasSuffix(reply, "<nil>") {
+							t.Fatalf("[stale-read] %s says %s", addr, reply)
+						} else if !regexp.MustCompile("CLUSTERDOWN|TRYAGAIN|MOVED").MatchString(reply) {
+							return errors.New(reply)
+						}
+						return nil
+					})
 				}
 			})
 		})

@@ -4,18 +4,15 @@ package upgrades
 
 import (
 	"bytes"
-	"cmp"
 	"net"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
-	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
@@ -80,15 +77,7 @@ func TestMigrateStartsAStoppedFleetAndItsUnfinishedMoveEnds(t *testing.T) {
 		f.boot()
 		f.save("old")
 		rig.Kill(f.group(1)...)
-		key, err := f.Config.OperatorKey()
-		must(t, err)
-		move := keyspace.Move{Fleet: f.Config.Name, FirstGroups: 3, Target: 1, HashSlots: []keyspace.Range{{Last: 4999, Group: 1, Epoch: 1}}}
-		move.Sign(key)
-		f.Await("the source has frozen its hash slots", func() error {
-			var progress adminapi.MoveProgress
-			err := admin.NewClient(f.Config).PostOrder(t.Context(), f.Patience, 0, f.Leader(f.group(0)...).Addr(), adminapi.MovePath, move, &progress)
-			return cmp.Or(err, rig.Says(string(progress.Stage), "frozen"))
-		})
+		f.freeze(keyspace.Range{Last: 4999, Group: 1, Epoch: 1})
 		rig.Kill(f.voters...)
 
 		f.Binary = f.ours

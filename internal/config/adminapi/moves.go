@@ -28,6 +28,8 @@ const (
 
 	// ParcelPath is where the source's leader posts the parcel to the target's.
 	ParcelPath = "/v1/parcel"
+	// SendingPath is where the target asks that voter whether it is sending the batch whose digest is the parameter sha256.
+	SendingPath = "/v1/parcel/sending"
 )
 
 // MoveProgress is the reply to a POST to MovePath.
@@ -39,3 +41,6 @@ type MoveProgress struct {
 
 // SenderHeader must come with a POST to ParcelPath. Its value is from courier.Sender.
 const SenderHeader = "Muster-Sender"
+
+// SenderSlotHeader, in the same request, names the slot to ask at SendingPath. Without it the target asks the leader.
+const SenderSlotHeader = "Muster-Sender-Slot"

@@ -17,25 +17,26 @@ func (in *inspection) credentials() (Result, []admin.Problem) {
 // RotationsDue has a problem for each user whose credential the hosts had before a migration, or before the witnesses left them.
 func RotationsDue(c *admin.Client) (problems []admin.Problem) {
 	list, _ := c.Config.Users() // a monitor's folder has none
+	_, onKubernetes := kube.Namespace(c.Config)
 	for _, due := range list.RotationsDue() {
-		p := admin.Problem{
-			Group: admin.WholeFleet, Health: admin.Degraded,
-			What:    "If the hosts went back to snapshots from before the witnesses, or from when they held those, they would serve old data to the user " + due.User,
-			Advice:  "Give it a new credential, and move its clients to that:",
-			Command: c.Command("user rotate "+due.User+" "+due.Step, ""),
+		subcommand, advice := "user rotate "+due.User+" "+due.Step, "Give it a second one, with --certificate FILE if it logs in so, and move its clients to that:"
+		if due.User == users.Default {
+			subcommand, advice = "rotate password "+due.Step, "Give it a second password, and move its clients to that:"
 		}
 		if due.Step == "finish" {
-			p.Advice = "Once its clients have the second credential, drop the first:"
+			advice = "Once its clients have the second, drop the first:"
 		}
-		if due.User == users.Default {
-			p.Command = c.Command("rotate password "+due.Step, "")
-		} else if due.Step == "begin" {
-			p.Advice = "Give it a new credential, with --certificate FILE if it logs in by one, and move its clients to that:"
+		command := c.Command(subcommand, "")
+		if onKubernetes {
+			command, advice = "muster "+subcommand, "Use the folder outside the cluster, and then apply the manifests. "+advice
 		}
-		if _, onKubernetes := kube.Namespace(c.Config); onKubernetes {
-			p.Advice = "Outside the cluster, and applying the manifests after each step: " + p.Advice
+		if onKubernetes && (due.User == users.Default || due.Step == "finish") {
+			command += " --unchecked" // since that folder reaches no voter
 		}
-		problems = append(problems, p)
+		problems = append(problems, admin.Problem{
+			Group: admin.WholeFleet, Health: admin.Degraded, Advice: advice, Command: command,
+			What: "Old snapshots of the hosts would serve their old data to the user " + due.User + ", since they know its credential",
+		})
 	}
 	return problems
 }

@@ -17,6 +17,7 @@ var needs = map[string]users.Rights{
 	"GET " + adminapi.MembersPath + "{group}": users.Observe,
 	"GET " + adminapi.TargetsPath:             users.Observe,
 	"GET " + adminapi.MapPath:                 users.Observe,
+	"POST " + adminapi.SendingPath:            users.Deliver,
 	"POST " + adminapi.ParcelPath:             users.Deliver,
 }
 

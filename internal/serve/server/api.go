@@ -78,6 +78,7 @@ func (s *server) addDataRoutes(private *http.ServeMux) {
 	private.Handle("POST "+adminapi.FloorsPath, s.signed(s.revokeMany))
 	private.Handle("POST "+adminapi.HeirsPath, s.signed(s.heirs))
 	private.Handle("POST "+adminapi.ParcelPath, call(s.parcel))
+	private.Handle("POST "+adminapi.SendingPath, call(s.sending))
 	private.Handle("POST "+adminapi.OldMarksPath, s.signed(s.giveOldMarks))
 	private.Handle("POST "+adminapi.BackupPath, s.signed(s.backup))
 	private.Handle("POST "+adminapi.CopyPath, s.signed(s.giveCopy))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -25,7 +26,8 @@ const (
 )
 
 func (s *server) newCourier() *courier.Courier {
-	sender := &parcelSender{server: s, caller: s.newCaller(parcelDialTimeout), failures: map[int]failures{}}
+	s.parcelCaller = s.newCaller(parcelDialTimeout)
+	sender := &parcelSender{server: s, failures: map[int]failures{}}
 	background := func(work, done func()) {
 		go func() {
 			work()
@@ -52,7 +54,6 @@ func (s *server) newCourier() *courier.Courier {
 // A parcelSender posts batches to other groups' leaders. It is safe for concurrent use.
 type parcelSender struct {
 	*server
-	caller *adminapi.Caller
 
 	mu       sync.Mutex
 	failures map[int]failures // by target
@@ -73,6 +74,9 @@ func (p *parcelSender) send(b *courier.Batch) (courier.Receipt, error) {
 	p.mu.Unlock()
 	route, wire := routes.Route(target), b.Encode(p.credentials.GroupKey())
 	timeout := min(parcelTimeout<<min(failed.timeouts, 8), longestParcelTimeout)
+	digest := batchDigest(wire)
+	p.departures.Store(digest, nil)
+	defer p.departures.Delete(digest)
 
 	reply, leader, err := p.post(target, route.Members[(route.Leader+failed.all)%len(route.Members)], wire, timeout)
 	if leader != "" {
@@ -109,8 +113,8 @@ func (p *parcelSender) post(target int, addr string, body []byte, timeout time.D
 	defer cancel()
 	sender := courier.Sender(p.cfg.Group, target, p.credentials.GroupKey())
 	to := adminapi.Callee{Group: target, Seated: true} // the target's key, which signs the receipt, is on five disks
-	response, err := p.caller.DoAt(ctx, to, http.MethodPost, addr, adminapi.ParcelPath, body,
-		adminapi.Header{Name: adminapi.SenderHeader, Value: sender})
+	response, err := p.parcelCaller.DoAt(ctx, to, http.MethodPost, addr, adminapi.ParcelPath, body,
+		adminapi.Header{Name: adminapi.SenderHeader, Value: sender}, adminapi.Header{Name: adminapi.SenderSlotHeader, Value: strconv.Itoa(p.cfg.Slot)})
 	if err != nil {
 		return nil, "", fmt.Errorf("%s: %w", addr, err)
 	}

@@ -204,6 +204,9 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := s.acceptMove(&batch.Move, batch.Move.Target); err != nil {
 		return nil, err
 	}
+	if err := s.checkSender(r, batch.Move.Source, wire); err != nil {
+		return nil, err
+	}
 	receipt, err := s.performChosenOp(w, r, func() *session.Op { return batch.Admit(op, s.voter) })
 	return receipt.Encode(&batch.Move, s.credentials.GroupKey()), err
 }

@@ -1,0 +1,26 @@
+# Old snapshots of the hosts served their old data
+
+**Found by** independent testers (models), in two forms. All of a group's hosts went back, binary included, to `939c3e24`, which asks no witness. Or they went back to [when they held the witnesses](snapshots-from-before-a-parting-hold-the-witnesses.md).
+
+**Cause.** Both are one kind: the restored hosts are a whole and consistent fleet, and no voter can tell. But the clients have not gone back.
+
+| option | result |
+|---|---|
+| tell the operator to delete the snapshots | what we had. It is only a note |
+| have the later witnesses tell the restored hosts | that message can be late, or cut off. One run served old data for 5 s |
+| a new authority | works, but every client needs a new `ca.pem`, and a password is enough |
+| new credentials, with the old ones listed in a file of their own | not enough. A restored host fetches the latest bundle from the witnesses' hosts, and then admits the new credentials while its old witnesses still give receipts |
+| a data voter that ignores receipts from the groups' hosts | does nothing for the snapshots of earlier releases, and a follower could still relay a read to a leader that lacks the bundle |
+| **new credentials, which a restored host cannot learn** | chosen |
+
+**Fix.** One rule, where any change of the fleet's files is signed: if it gives the fleet witnesses, or takes their majority off the groups' hosts, every credential so far is listed in `users.json` as retired. `status` fails while one of those reaches a key, and names the next command.
+Earlier releases refuse a `users.json` with a field that they do not know, so their restored hosts take no later bundle. A restored host of this release refuses a bundle that has a later credential, until it is given a new join file.
+
+The commands do not rotate anything themselves. Ending a credential shuts its clients out, and a named user's new secret must be handed to someone.
+
+**Cost.** One rotation for each user. A parting needs upgraded voters, and closes the way back. A host that is down from before the parting until after the first rotation must join again.
+Restored hosts of an earlier release no longer learn of the parting from a bundle, so until a client's credential is rotated, they may serve it for longer than before.
+
+**What remains.** A client whose credential is old, or a fleet that needed none: see [the limit](../../docs/limits.md#witnesses-that-go-back-too). For such a fleet nothing is listed. Nothing is either for one that an earlier release migrated or parted, since its files do not say which credentials it had then.
+
+**Tests.** `TestHostsThatGoBackToAReleaseWithoutWitnessesAdmitNoClient` and `TestHostsThatGoBackToWhenTheyHeldTheWitnessesAdmitNoClient`, on real releases, with the default password, a named user's, and a certificate. `TestAFleetWithoutWitnessesIsMigrated` takes the steps on Kubernetes.
