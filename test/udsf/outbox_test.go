@@ -254,3 +254,25 @@ func TestALaneThatHasRoomIsNotListedForEachPage(t *testing.T) {
 	}
 	is(t, []int64{o.lost.Load(), o.settled.Load()}, "[0 20]")
 }
+
+// The feed waits while a page is parked, so this is what a failing callback costs the sound ones.
+func TestALongChainIsParkedInAFewRounds(t *testing.T) {
+	const notices = 600
+	var calls atomic.Int64
+	o := newOutbox(t, client.Options{Hook: func(context.Context, client.Command) func(client.Result) {
+		calls.Add(1)
+		return nil
+	}}, func() error { return errors.New("down") })
+	var page []outbox.Notice
+	for i := range notices {
+		page = append(page, noticeTo(0, 1+i, 100))
+	}
+	must(t, o.Send(t.Context(), page[:100]))
+	must(t, o.Send(t.Context(), page[50:])) // some events come again
+	if calls.Load() > notices/10 {
+		t.Errorf("[rounds] %d notices took %d calls", notices, calls.Load())
+	}
+	parked, err := o.Fleet.Count(t.Context(), client.Filter{Prefix: o.Prefix + "{0}/n/"})
+	must(t, err)
+	is(t, []int64{parked, o.settled.Load(), o.lost.Load()}, "[600 600 0]")
+}

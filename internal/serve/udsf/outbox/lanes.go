@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"example.com/muster/client"
@@ -58,7 +57,7 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 		return err
 	}
 
-	chains := map[string][]func() error{}
+	chains := map[string][]parking{}
 	for _, n := range notices {
 		key, host := fmt.Sprintf("%s%s/%019d", o.noticesOf(lane), n.chain(), n.Serial), digest(n.host())
 		if storeIsFull || !o.room.admits(host) {
@@ -70,32 +69,18 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 		held := &claim{lane: lane, key: key, host: host, size: size}
 		o.room.take(held)
 		defer o.room.end(held, false)
-		options := []client.Option{client.IfAbsent(), client.TTL(Retention), client.Tag(chainTag, n.chain()), client.Tag(hostTag, host), client.Tag(sizeTag, strconv.Itoa(size))}
-		if strand := n.strand(); strand != "" {
-			options = append(options, client.Tag(strandTag, strand))
-		}
-		chains[n.chain()] = append(chains[n.chain()], func() error {
-			_, err := call(ctx, func() (int64, error) {
-				version, _, err := client.Bytes(o.Fleet).Put(ctx, key, value, options...)
-				return version, err
-			})
-			o.room.end(held, err == nil)
-			if errors.Is(err, client.ErrExists) { // its event has come again
-				return nil
-			} else if errors.Is(err, client.ErrFull) {
-				o.Lost(Loss{Full, n.host(), 1})
-				return nil
-			} else if err == nil {
-				o.Count(Parked)
-			}
-			return err
-		})
+		chains[n.chain()] = append(chains[n.chain()], parking{held, n, value})
 	}
-	return each(chains, chainsAtOnce, func(_ string, writes []func() error) error {
-		for _, write := range writes {
-			if err := write(); err != nil {
+	return each(chains, chainsAtOnce, func(_ string, chain []parking) error {
+		for len(chain) > 0 {
+			n := 1
+			for size := chain[0].size; n < len(chain) && size+chain[n].size <= bytesAtOnce; n++ {
+				size += chain[n].size
+			}
+			if err := o.store(ctx, chain[:n]); err != nil {
 				return err
 			}
+			chain = chain[n:]
 		}
 		return nil
 	})

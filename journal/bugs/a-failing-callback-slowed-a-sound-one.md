@@ -1,0 +1,22 @@
+# A failing callback slowed a sound one
+
+**Found by** an independent tester of the connectors (a model).
+
+**How it showed.** One record was written 400 times a second, and one of its two callbacks failed. The other's notices came 16 to 20 s late. At 2,000 writes a second on a busy machine it lost some as `missed`.
+
+**Cause.** A chain's notices were parked in order, one Raft round each, while the feed waited. [Earlier fixes](one-dead-subscriber-costs-a-healthy-one-its-notices.md) had made only the listings cheaper.
+
+**Fix.** One `MULTI` parks up to 512 KiB of a chain, which is 256 small notices. Each is stored as before, so gateways of `edbca18c` can share the outbox.
+
+**Not chosen.** `SESSION.ATOMIC` takes 48 at most, fails as a whole when one event has come again, and gives the notices an owner, so that older gateways could not delete them.
+
+| 6,000 writes at about 350 a second, on three shared cores | the sound callback's median lag, in three alternate runs | its longest |
+|---|---|---|
+| `edbca18c` | 11.4, 11.3 and 6.8 s | 14.1 s |
+| with the fix | 0.21, 0.21 and 0.20 s | 0.32 s |
+
+The loss at 2,000 a second was not reproduced, before or after.
+
+**Cost.** A full store now refuses such a run of notices as a whole. Each is reported as lost, as before.
+
+**Test.** `udsf.TestALongChainIsParkedInAFewRounds`. It took 656 calls before the fix.
