@@ -34,6 +34,7 @@ type call struct {
 	// doubtedIn is the continuity of a lasting write's last attempt that may have been applied. See doubt.go.
 	doubtedIn continuity
 	ownID     ownID
+	link      *Link // link.go
 	// attempts counts all, and redirects those that were sent on to another group.
 	attempts, redirects int
 	// interimReplies come before its own, if it is several commands: see raw.go.
@@ -86,6 +87,11 @@ func (c *call) name() string {
 	if name := words.text(); name != "ONCE" {
 		return name
 	}
+	words.bytes()
+	if name := words.text(); name != "AFTER" {
+		return name
+	}
+	words.bytes()
 	words.bytes()
 	return words.text()
 }

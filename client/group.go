@@ -25,6 +25,7 @@ type group struct {
 	// anchor is as in the client's map, or empty if that gives the group nothing.
 	anchor atomic.Pointer[string]
 	share  share
+	links  links         // link.go
 	wake   chan struct{} // tells run that there may be something to send
 	// lastLeader is route.leader, for other groups' searches, which do not hold mu.
 	lastLeader atomic.Pointer[string]
@@ -81,6 +82,9 @@ func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err
 	g.mu.Unlock()
 	if err != nil {
 		return nil, false, err
+	}
+	if c.link != nil {
+		c.link.NoteQueued()
 	}
 	if first {
 		g.client.poller.WakeInTurn(g.wake)

@@ -253,7 +253,7 @@ func judge(sent bool, err error) verdict {
 		return notApplied
 	case "ERR", "CROSSSLOT", "EXECABORT", "OOM", "NOAUTH", "NOPERM", "WRONGPASS", "STALE", "TOOLATE":
 		return refused
-	case "APPLIED": // only raw commands get this
+	case "APPLIED", "EARLY": // only raw commands get these
 		return answered
 	default:
 		if conditions[word] != nil {

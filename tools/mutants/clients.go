@@ -25,6 +25,12 @@ var clientMutants = []mutant{
 	{"the proxy lets a queue take a healthy group's room", "serve/proxy.TestCommandsBehindAGroupThatIsDownLeaveRoomForOtherConnections", []edit{
 		{"serve/proxy/sequence.go", "if last == nil ||", "if true ||"},
 	}},
+	{"a linked write overtakes the one that it names", "serve/frontend.TestAWriteNeverOvertakesTheOneThatItNames", []edit{
+		{"store/session/after.go", "earlier == nil || earlier.isEarly()", "earlier != nil && earlier.isEarly()"},
+	}},
+	{"a linked write follows one that was early", "serve/frontend.TestAWriteNeverOvertakesTheOneThatItNames", []edit{
+		{"store/session/after.go", " || earlier.isEarly()", ""},
+	}},
 	{"the proxy does not read ahead", "serve/proxy.TestAProgramThatHasHungUpGivesUpItsPlace", []edit{
 		{"serve/proxy/intake.go", "if in.readerHere || in.readingAhead || in.ended ||", "if true ||"},
 	}},

@@ -20,6 +20,14 @@ func TestAWriteThatNamesItsOwner(t *testing.T) {
 	golden.Check(t, "if-owner", fmt.Sprintf("level %d: %x\n", b.Level(), b.Writes()))
 }
 
+func TestAWriteThatFollowsAnother(t *testing.T) {
+	var b session.Batch
+	op := session.Op{Kind: session.Set, Key: []byte("key"), ID: []byte("id")}
+	op.SetAfter([]byte("other"), []byte("earlier"))
+	b.Add(&op)
+	golden.Check(t, "after", fmt.Sprintf("level %d: %x\n", b.Level(), b.Writes()))
+}
+
 func TestWritesInALogEntry(t *testing.T) {
 	var b session.Batch
 	b.Add(&session.Op{

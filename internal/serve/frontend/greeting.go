@@ -156,6 +156,10 @@ func (c *Conn) client(call *resp.Call) {
 		if call.Ended() {
 			c.reply().Integer(c.service.cfg.Backend.Sessions().Now().Milliseconds())
 		}
+	case call.Option("LEVEL"):
+		if call.Ended() {
+			c.reply().Integer(int64(c.service.cfg.Backend.Sessions().Level()))
+		}
 	case call.Option("IDWINDOW"):
 		if call.Ended() {
 			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))

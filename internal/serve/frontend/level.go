@@ -9,10 +9,13 @@ import (
 
 const ifOwnerTooEarly = resp.Failure("ERR IFOWNER needs feature level 7: upgrade the fleet, and run `muster upgrade --finish`")
 
-// judgeLevel returns the refusal of a write that has IFOWNER, if the group is below that level. The voter would
+// judgeLevel returns the refusal of a write that has IFOWNER or AFTER, if the group is below that level. The voter would
 // instead refuse all that came with it, or raise the level and so close the way back from an upgrade.
-func (s *Service) judgeLevel(op *session.Op) resp.Failure {
-	if s.cfg.Backend.Sessions().Level() < session.IfOwnerLevel && op.HasIfOwner() {
+func (s *Service) judgeLevel(call *resp.Call) resp.Failure {
+	switch level := s.cfg.Backend.Sessions().Level(); {
+	case level < session.AfterLevel && call.After != nil:
+		return resp.AfterTooEarly
+	case level < session.IfOwnerLevel && call.Op.HasIfOwner():
 		return ifOwnerTooEarly
 	}
 	return ""
@@ -22,7 +25,7 @@ func (s *Service) judgeLevel(op *session.Op) resp.Failure {
 func (s *Service) judgeLevels(t *transaction) (first resp.Failure) {
 	for _, q := range t.queue {
 		if q.call != nil {
-			first = cmp.Or(first, s.judgeLevel(&q.call.Op))
+			first = cmp.Or(first, s.judgeLevel(q.call))
 		}
 	}
 	return first

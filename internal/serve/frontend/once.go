@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 // ONCE id command... gives any write an ID. It is taken off before anything else looks at the
 // command, which is then checked, routed, weighed and queued as if it had come alone.
+// AFTER key id, between the two, names a write that it must not overtake: see session/after.go.
 
 // unwrap takes the ID from the front of a call to ONCE, and returns the command that follows, or nil if it is unknown.
 // If that command cannot have an ID, it changes nothing and returns once, whose only effect is an error.
@@ -18,20 +20,25 @@ func (c *Conn) unwrap(once *command, call *resp.Call, words [][]byte) (*command,
 	if !once.Takes(len(words)) || len(words[1]) == 0 || len(words[1]) > session.MaxID {
 		return once, words
 	}
-	cmd := c.service.commands[string(call.Upper(words[2]))]
+	inner := words[2:]
+	var after [][]byte
+	if len(inner) > 3 && c.transaction == nil && bytes.EqualFold(inner[0], []byte("AFTER")) {
+		after, inner = inner[1:3], inner[3:]
+	}
+	cmd := c.service.commands[string(call.Upper(inner[0]))]
 	if cmd != nil && (cmd.Kind == 0 || cmd.Kind == session.Watch) {
 		return once, words
 	}
-	call.Args = words[3:]
+	call.Args, call.After = inner[1:], after
 	// An ID takes memory, and a name under its key. Other groups' voters may revoke a token, but take neither.
 	if c.authenticated() && c.user.May(users.Write) {
 		call.Once = words[1]
 	}
-	return cmd, words[2:]
+	return cmd, inner
 }
 
 func (c *Conn) misuseOnce(call *resp.Call) {
-	call.Misuse("ONCE takes an ID of 1 to 64 bytes and a command on keys. In a transaction, put it before each command")
+	call.Misuse("ONCE takes an ID of 1 to 64 bytes and a command on keys. In a transaction, put it before each command, without AFTER")
 }
 
 // setDeadline answers CLIENT DEADLINE with the voter's clock. A time on that clock, if one is given, applies to the

@@ -97,6 +97,9 @@ func (c *Conn) confine(cmd *command, call *resp.Call) bool {
 		return call.Failure == ""
 	}
 	op := &call.Op
+	if call.After != nil {
+		c.require(call, call.After[0])
+	}
 	if cmd.scope&oneKey != 0 {
 		c.requireKeyAndAliases(call, op)
 	}

@@ -46,14 +46,14 @@ func commandsByName() map[string]*command {
 	local("PING", -1, "[message]", (*Conn).ping).rules = stateless
 	local("ECHO", 2, "message", (*Conn).ping).rules = stateless
 	local("SELECT", 2, "0", (*Conn).selectDatabase).rules = stateless
-	local("CLIENT", -2, "ID | GETNAME | SETNAME name | SETINFO name value | UNORDERED | PRIORITY [class] | TERMS class ms | POSITIONS | IDWINDOW | DEADLINE [ms] | LOGTIME | SPLICE | SPLICED | GUESSES", (*Conn).client)
+	local("CLIENT", -2, "ID | GETNAME | SETNAME name | SETINFO name value | UNORDERED | PRIORITY [class] | TERMS class ms | POSITIONS | IDWINDOW | DEADLINE [ms] | LOGTIME | LEVEL | SPLICE | SPLICED | GUESSES", (*Conn).client)
 
 	// relay.go
 	local("READONLY", 1, "", (*Conn).readOnly)
 	local("READWRITE", 1, "", (*Conn).readWrite)
 
 	// once.go
-	local("ONCE", -3, "id command [argument]...", (*Conn).misuseOnce).rules = wraps
+	local("ONCE", -3, "id [AFTER key earlier-id] command [argument]...", (*Conn).misuseOnce).rules = wraps
 
 	// transaction.go and watch.go
 	local("MULTI", 1, "", (*Conn).multi).rules = neverQueued

@@ -91,6 +91,8 @@ func always(reply []byte) func(*conn, [][]byte) []byte {
 
 func (cmd *command) writes() bool { return cmd.Name == "EXEC" || cmd.local == nil && cmd.Kind.Writes() }
 
+func (cmd *command) isSession() bool { return strings.HasPrefix(cmd.Name, "SESSION.") }
+
 func (cmd *command) kind() string {
 	if cmd.writes() {
 		return "write"

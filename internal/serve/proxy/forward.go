@@ -38,6 +38,7 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	send := (*conn).send
 	switch {
 	case len(r.hashSlots) == 1 && r.writes:
+		r.link = c.linkFor(&r, words)
 	case len(r.hashSlots) == 1:
 		r.words, r.resp3 = words, resp3
 	case cmd.Traits&resp.AllKeys != 0:
@@ -54,9 +55,10 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 		r.hashSlots = slices.Compact(append(r.hashSlots, keyspace.HashSlot(words[1]))) // which is where it takes effect
 		r.routes = append(r.routes, words[1])
 	}
-	r.perform = func(ctx context.Context) []byte {
-		reply, err := send(c, ctx, cmd, words)
-		return inProtocol(resp3, cmd, c.conclude(reply, err))
+	conclude := func(reply []byte, err error) []byte { return inProtocol(resp3, cmd, c.conclude(reply, err)) }
+	r.perform = func(ctx context.Context) []byte { return conclude(send(c, ctx, cmd, words)) }
+	if r.link != nil {
+		r.link.conclude = conclude
 	}
 	c.start(r)
 }

@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/lab/bubble"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -32,7 +33,10 @@ type stage struct {
 	shutDown context.CancelFunc
 	served   chan error
 	losses   atomic.Uint64
-	late     [keyspace.HashSlots]atomic.Bool
+	// linked makes the fleet two groups that take links. linksOf has the text of each link's write.
+	linked  bool
+	linksOf sync.Map
+	late    [keyspace.HashSlots]atomic.Bool
 
 	mu      sync.Mutex
 	calls   []*call
@@ -92,6 +96,18 @@ func (s *stage) Write(ctx context.Context, words [][]byte) ([]byte, error) {
 	return s.take(ctx, "once "+textOfCommand(words))
 }
 
+func (s *stage) TakesLinks([]byte) bool { return s.linked }
+
+func (s *stage) WriteLinked(ctx context.Context, words [][]byte, own, earlier *client.Link) ([]byte, error) {
+	text := textOfCommand(words)
+	s.linksOf.Store(own, text)
+	own.NoteQueued()
+	if before, follows := s.linksOf.Load(earlier); follows {
+		return s.take(ctx, fmt.Sprint(text, " after ", before))
+	}
+	return s.take(ctx, "first "+text)
+}
+
 func (s *stage) Transact(ctx context.Context, commands [][][]byte) ([]byte, error) {
 	return s.take(ctx, "together "+textOfCommands(commands))
 }
@@ -124,8 +140,13 @@ func (s *stage) WithdrawnBy(ctx context.Context, signal <-chan struct{}) context
 
 func (s *stage) Losses() uint64 { return s.losses.Load() }
 
-// GroupOf gives each hash slot a group of its own.
-func (s *stage) GroupOf(hashSlot int) (int, bool) { return hashSlot, s.late[hashSlot].Load() }
+// GroupOf gives each hash slot a group of its own, or each half of them if the stage is linked.
+func (s *stage) GroupOf(hashSlot int) (int, bool) {
+	if s.linked {
+		return 2 * hashSlot / keyspace.HashSlots, false
+	}
+	return hashSlot, s.late[hashSlot].Load()
+}
 
 func (s *stage) Anchors() []string {
 	s.mu.Lock()

@@ -46,7 +46,7 @@ func (c *conn) list(cmd *command, args [][]byte) {
 	if s.ctx.Err() != nil && c.wanted.Err() == nil {
 		c.timedOut.Store(true)
 	}
-	c.reply(inProtocol(c.resp3 && strings.HasPrefix(cmd.Name, "SESSION."), cmd, reply)) // only descriptions have nulls
+	c.reply(inProtocol(c.resp3 && cmd.isSession(), cmd, reply)) // only descriptions have nulls
 }
 
 // A query is a SESSION.SCAN, FIND or COUNT, whose options confine it to a database's prefix.

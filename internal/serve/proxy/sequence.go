@@ -9,7 +9,7 @@ import (
 
 // One Redis server runs a connection's commands in the order sent, whatever their keys. So unless the connection is
 // unordered, each job waits for the one before it. Reads do too, or a program that asks for a flag and then for its
-// data could get the data from before the flag.
+// data could get the data from before the flag. Writes to one group need not: see links.go.
 
 // A sequence is what an ordered connection keeps beside its jobs.
 type sequence struct {
@@ -63,24 +63,29 @@ func (c *conn) leaveQueue(r *request) {
 	}
 }
 
-// takeTurn is called for each of a job's requests once the job before has ended, if it had one.
-func (c *conn) takeTurn(r *request, before *job) {
+// takeTurn is called for each of a job's requests before it is sent. The job before, if it had one, has ended unless the request is linked to it.
+func (c *conn) takeTurn(r *request, before *job, beforeHasEnded bool) {
 	c.leaveQueue(r)
 	if !r.ordered {
 		return
 	}
 	deadline, has := r.ctx.Deadline()
 	left := time.Until(deadline)
-	switch failedAt := c.sequence.failedAt.Load(); {
-	case r.writes && failedAt != nil && !r.arrived.After(*failedAt):
-		// Its program had not seen that error, which one Redis never gives.
+	switch {
+	case c.isBehindFailure(r):
 		r.perform = func(context.Context) []byte { return c.conclude(nil, errBehindFailure) }
 	case before == nil || !has || r.heldBack || left > c.server.cfg.Timeout/2:
-	case !before.timedOut:
+	case !beforeHasEnded || !before.timedOut:
 		c.renew(r, deadline)
 	case r.writes && left < c.server.moment()/2:
 		r.done() // a write that was sent with so little left would have no known outcome
 	}
+}
+
+// isBehindFailure reports whether a write came before its program can have seen an error that one Redis never gives.
+func (c *conn) isBehindFailure(r *request) bool {
+	failedAt := c.sequence.failedAt.Load()
+	return r.writes && failedAt != nil && !r.arrived.After(*failedAt)
 }
 
 // renew gives a whole timeout to a request that has spent its own behind jobs which were answered. It is still overdue as before.

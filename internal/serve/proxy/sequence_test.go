@@ -52,7 +52,10 @@ func TestNoWriteOfAPipelineIsAppliedWithoutAnEarlierOne(t *testing.T) {
 			p.send(behind...)
 			time.Sleep(time.Second)
 			fail(s)
-			if slices.ContainsFunc(s.calls, func(c *call) bool { return c.text == "once SET flag 1" && c.ctx.Err() == nil }) {
+			s.mu.Lock()
+			sent := slices.ContainsFunc(s.calls, func(c *call) bool { return c.text == "once SET flag 1" })
+			s.mu.Unlock()
+			if sent {
 				s.Fatal("[call] the fleet has the later write")
 			}
 			p.expect(slices.Repeat([]string{want}, 1+len(behind))...)

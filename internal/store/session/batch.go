@@ -62,10 +62,14 @@ func (b *Batch) Writes() []byte { return b.writes }
 //	key owner id labels value                            each a length and bytes
 //	count key...
 //	if-owner                                             only if the flags have hasIfOwner
+//	after                                                two varints, only if they have hasAfter
 func appendOp(buf []byte, op *Op) []byte {
 	flags := uint64(op.Flags)
 	if len(op.IfOwner) > 0 {
 		flags |= hasIfOwner
+	}
+	if op.hasAfter() {
+		flags |= hasAfter
 	}
 	buf = binfmt.AppendNumbers(buf, uint64(op.Kind), flags, op.Fence, op.IfVersion,
 		uint64(op.TTL), uint64(op.Delta), op.Cursor, uint64(op.Limit))
@@ -81,11 +85,14 @@ func appendOp(buf []byte, op *Op) []byte {
 	if len(op.IfOwner) > 0 {
 		buf = binfmt.AppendBytes(buf, op.IfOwner)
 	}
+	if op.hasAfter() {
+		buf = binfmt.AppendNumbers(buf, op.After.Hi, op.After.Lo)
+	}
 	return buf
 }
 
-// hasIfOwner is a flag of the encoding alone. An op without it is encoded as every release has done, so its ID's arguments stay the same.
-const hasIfOwner = 1 << 20
+// These are flags of the encoding alone. An op without them is encoded as every release has done, so its ID's arguments stay the same.
+const hasIfOwner, hasAfter = 1 << 20, 1 << 19
 
 // A decoder reads the store's encodings: ops, records, and the items of snapshots and parcels.
 type decoder struct{ binfmt.Reader }
@@ -107,7 +114,7 @@ func (d *decoder) op(op *Op) (encoded []byte) {
 func (d *decoder) fields(op *Op) {
 	var v [8]uint64
 	d.Numbers(v[:])
-	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(v[0]), Flags(v[1]&^hasIfOwner), v[2], v[3]
+	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(v[0]), Flags(v[1]&^(hasIfOwner|hasAfter)), v[2], v[3]
 	op.TTL, op.Delta, op.Cursor, op.Limit = time.Duration(v[4]), int64(v[5]), v[6], int(v[7])
 	op.Key = d.Bytes()
 	op.Owner = d.Bytes()
@@ -118,9 +125,12 @@ func (d *decoder) fields(op *Op) {
 	for n := d.Number(); n > 0 && !d.Failed(); n-- {
 		op.Keys = append(op.Keys, d.Bytes())
 	}
-	op.IfOwner = nil
+	op.IfOwner, op.After = nil, replyID{}
 	if v[1]&hasIfOwner != 0 {
 		op.IfOwner = d.Bytes()
+	}
+	if v[1]&hasAfter != 0 {
+		op.After.Hi, op.After.Lo = d.Number(), d.Number()
 	}
 }
 

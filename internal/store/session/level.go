@@ -43,6 +43,9 @@ func (op *Op) Level() int {
 	if len(op.IfOwner) > 0 {
 		level = max(level, IfOwnerLevel)
 	}
+	if op.hasAfter() {
+		level = max(level, AfterLevel)
+	}
 	if op.Flags&Unverified != 0 {
 		level = max(level, UnverifiedLevel)
 	}

@@ -20,7 +20,9 @@ type Call struct {
 	// Args are the arguments that have yet to be consumed.
 	Args [][]byte
 	// Once is the ID that the command was given with ONCE, if any.
-	Once    []byte
+	Once []byte
+	// After has the key and the ID of the write that it must follow, if ONCE named one.
+	After   [][]byte
 	Op      session.Op
 	labels  int
 	Failure Failure
@@ -224,6 +226,11 @@ func (c *Call) Parse(cmd *Command) {
 		if cmd.Traits&(AllKeys|KeysAndValues) != 0 && len(op.Keys) > 0 {
 			op.Key = op.Keys[0]
 		}
+		if c.After != nil {
+			op.SetAfter(c.After[0], c.After[1])
+		}
+	} else if c.After != nil {
+		c.Fail("ERR AFTER is for a write that has no ID of its own")
 	}
 	c.refuseBadTicket()
 }
@@ -265,3 +272,9 @@ const NoHashSlot = -1
 
 // CrossHashSlot is the error for keys that must share a hash slot and do not.
 const CrossHashSlot = Failure("CROSSSLOT the keys of a command or a transaction must share one hash slot: give them one {hash tag}")
+
+// Early is the error for a write that has come before the one that it must follow.
+const Early = Failure("EARLY this group has not performed the write that AFTER names: once that has ended, write again with a new ID")
+
+// AfterTooEarly is the error for such a write in a group that is below [session.AfterLevel].
+const AfterTooEarly = Failure("ERR AFTER needs feature level 7: upgrade the fleet, and run `muster upgrade --finish`")

@@ -1,0 +1,39 @@
+package frontend
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/store/session"
+)
+
+func TestAWriteNeverOvertakesTheOneThatItNames(t *testing.T) {
+	s, b := newService(1, Config{})
+	b.store.RaiseLevel(session.AfterLevel - 1)
+	w := dial(s)
+	expect := func(command, want string) {
+		t.Helper()
+		if got := w.ask(b, strings.Fields(command)...); !strings.HasPrefix(got, want) {
+			t.Errorf("[reply] %s got %s, want %s", command, got, want)
+		}
+	}
+	expect("ONCE 0 AFTER a 1 INCR b", "-ERR AFTER needs feature level 7")
+	expect("CLIENT LEVEL", "6")
+	b.store.RaiseLevel(session.AfterLevel)
+
+	expect("ONCE 2 AFTER a 1 INCR b", "-EARLY")
+	expect("ONCE 3 AFTER b 2 GETDEL c", "-EARLY") // nor does it follow one that was early
+	expect("ONCE 1 MSET a x", "+OK")
+	expect("ONCE 2 AFTER a 1 INCR b", "-EARLY") // a late attempt, when the write may have been made anew
+	expect("ONCE 4 AFTER a 1 INCR b", "1")
+	expect("ONCE 4 AFTER a 1 INCR b", "1")
+	expect("ONCE 5 AFTER b 4 INCR a", "-ERR value is not")
+	expect("ONCE 6 after a 5 INCR b", "2") // whatever the outcome
+
+	expect("ONCE 7 AFTER a 1 GET b", "-ERR AFTER is for a write")
+	expect("ONCE 7 AFTER a 1 SESSION.CREATE s owner v ID 8", "-ERR AFTER is for a write")
+	expect("ONCE 7 AFTER a 1", "-ERR")
+	expect("MULTI", "+OK")
+	expect("ONCE 7 AFTER a 9 INCR b", "-ERR")
+	expect("EXEC", "-EXECABORT")
+}
