@@ -8,9 +8,20 @@ import (
 	"strings"
 )
 
-func seat(v *voter) { w.seats[v.group][v.slot] = v }
+func seat(v *voter) { v.peers()[v.slot] = v }
 
-func clone(v *voter, disk string) *voter { return w.start(v.group, v.slot, w.away(v), disk) }
+// twin returns a second voter for a slot, which has yet to be started.
+func (v *voter) twin(addr, disk string) *voter {
+	return &voter{witness: v.witness, group: v.group, slot: v.slot, home: v.home, addr: addr, disk: disk}
+}
+
+// clone starts one. In a fleet with names, some never get their slot's.
+func clone(v *voter, disk string) *voter {
+	c := v.twin(w.away(v), disk)
+	c.unnamed = chance(0.25)
+	revive(c)
+	return c
+}
 
 func anyCopy(v *voter) string { return w.copyDisk(v.disk, [][]string{nil, {"-l"}}[w.rng.IntN(2)]...) }
 
@@ -172,7 +183,7 @@ var diskFaults = []fault{
 		expectLatch(p(5, 21), why, v)
 		kill(v...)
 		expectLatch(p(5, 21), why+", and all had restarted", v)
-		w.plan(v[0].group)
+		planFor(v)
 		sleep(1)
 		lift()
 		expect(p(28), w.mend(v[0].group), "recover did not mend group %d", v[0].group)
@@ -188,7 +199,7 @@ var diskFaults = []fault{
 		for range 2 {
 			kill(slices.Concat(others, witnesses)...)
 			revive(others...)
-			reviveWitness(witnesses...)
+			revive(witnesses...)
 		}
 		settle(p(4, 20), others...)
 		expectLatch(p(5, 12, 23), "three disks had gone back by four seconds", v)

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,12 +28,16 @@ func (o *Op) translate(ctx context.Context, id string, err error) any {
 		recordLateID(o.Key, id, o.From)
 	}
 	if due, ok := ctx.Deadline(); ok {
-		expect(p(79), time.Since(due) < 10*time.Second, "a call ended %v after its context, with %v", time.Since(due), err)
+		expect(p(79), time.Since(due) < duration(map[bool]float64{true: 3, false: 10}[rec.Wide]), "a call ended %v after its context, with %v", time.Since(due), err)
 	}
-	if !rec.Lossy {
+	if errors.Is(err, client.ErrUnknown) && rec.Wide {
+		add(&rec.Doubts, Doubt{From: max(o.From, o.Sent), To: now(), First: o.From, Key: o.Key, Read: o.isRead(), OutOfTime: outOfTime(ctx),
+			Lost: errors.Is(err, client.ErrLost), Text: err.Error()})
+	}
+	if !lossHasBegun() {
 		expect(p(70), !errors.Is(err, client.ErrLost), "nothing was lost, but a call got %v", err)
 	}
-	if rotating.Load() {
+	if rotating.Load() || rec.Wide && !lossHasBegun() && !clocksWereWrong.Load() {
 		rejected, login := errors.Is(err, client.ErrRejected), strings.Contains(fmt.Sprint(err), "WRONGPASS")
 		expect(p(78), !rejected || !login, "the password was good at most voters, but a call got %v", err)
 		late := errors.Is(err, client.ErrTooLate) && predatesRecovery(id)
@@ -68,8 +74,9 @@ func viaGo(ops []Op, call sessionCall) {
 		o := &ops[i]
 		o.Via, o.From, o.Sent = "go", now(), now()
 		// A session's write may have an ID of ours, and is then made again after ErrUnknown.
-		id := map[bool]string{true: newID()}[o.isSession() && o.Verb != "touch" && o.Verb != "modify" && rand.N(2) == 0]
+		id := map[bool]string{true: cmp.Or(o.id, newID())}[o.isSession() && o.Verb != "touch" && o.Verb != "modify" && (o.id != "" || rand.N(2) == 0)]
 		for again := true; again; again = id != "" && o.Outcome == "unknown" && now() < o.From+resend-12 {
+			o.Sent = now()
 			o.absorb(goCall(o, id, call))
 		}
 	}
@@ -90,17 +97,7 @@ func goCall(o *Op, id string, call sessionCall) any {
 		}
 		return parseBytes(reply)
 	}
-	var options []client.Option
-	ttl := time.Duration(o.TTL) * time.Millisecond
-	if o.TTL < 0 {
-		ttl = client.Forever
-	}
-	if o.TTL != 0 {
-		options = append(options, client.TTL(ttl))
-	}
-	if o.IfVersion != 0 {
-		options = append(options, client.IfVersion(o.IfVersion))
-	}
+	ttl, options := o.options()
 	if id != "" {
 		options = append(options, client.ID(id))
 	}
@@ -112,6 +109,24 @@ func goCall(o *Op, id string, call sessionCall) any {
 		return reply
 	}
 	s, err := call(ctx, o, ttl, options)
+	return o.replyFor(ctx, id, s, err)
+}
+
+func (o *Op) options() (ttl time.Duration, options []client.Option) {
+	if ttl = time.Duration(o.TTL) * time.Millisecond; o.TTL < 0 {
+		ttl = client.Forever
+	}
+	if o.TTL != 0 {
+		options = append(options, client.TTL(ttl))
+	}
+	if o.IfVersion != 0 {
+		options = append(options, client.IfVersion(o.IfVersion))
+	}
+	return ttl, options
+}
+
+// replyFor gives the result of a call on a session the shape of its command's reply.
+func (o *Op) replyFor(ctx context.Context, id string, s client.Session[[]byte], err error) any {
 	if r := o.translate(ctx, id, err); r != nil {
 		return r
 	} else if o.Verb != "get" {
@@ -129,12 +144,12 @@ func callStore(ctx context.Context, o *Op, ttl time.Duration, options []client.O
 	case "create":
 		s.Stamp, err = store.Create(ctx, o.Key, o.Owner, []byte(padded(o.Value)), options...)
 	case "update":
-		s.Stamp, err = store.Update(ctx, o.Key, o.Fence, []byte(o.Value), options...)
+		s.Stamp, err = store.Update(ctx, o.Key, o.Fence, []byte(padded(o.Value)), options...)
 	case "handover":
 		if o.Value == "" {
 			s.Stamp, err = store.Handover(ctx, o.Key, o.Fence, o.Owner, options...)
 		} else {
-			s.Stamp, err = store.HandoverWith(ctx, o.Key, o.Fence, o.Owner, []byte(o.Value), options...)
+			s.Stamp, err = store.HandoverWith(ctx, o.Key, o.Fence, o.Owner, []byte(padded(o.Value)), options...)
 		}
 	case "touch":
 		s.Stamp, err = store.Touch(ctx, o.Key, o.Fence, ttl)
@@ -142,9 +157,32 @@ func callStore(ctx context.Context, o *Op, ttl time.Duration, options []client.O
 		s.Stamp, err = store.Delete(ctx, o.Key, o.Fence, options...)
 	case "modify":
 		s, err = store.Modify(ctx, o.Key, o.Fence, func(s *client.Session[[]byte]) error {
-			o.Expect, s.Value = string(s.Value), []byte(o.Value)
+			o.Expect, s.Value = unpadded(string(s.Value)), []byte(padded(o.Value))
 			return nil
 		})
 	}
 	return s, err
+}
+
+func outOfTime(ctx context.Context) bool {
+	due, ok := ctx.Deadline()
+	return ctx.Err() != nil || ok && !time.Now().Before(due)
+}
+
+// A Doubt is one call that ended in ErrUnknown. First is when its write was first tried.
+type Doubt struct {
+	First, From, To       float64
+	Key, Text             string
+	Read, OutOfTime, Lost bool
+}
+
+// judgeDoubts allows only the causes that docs/reference/go-client.md gives.
+func (v *verdict) judgeDoubts() {
+	const lifeOfID = window*5/6 - 10 - 1 // the client reads its group's log time a little late
+	for _, d := range v.Doubts {
+		recovered := len(v.Losses) > 0 || slices.ContainsFunc(v.Orders, func(o Order) bool { return o.recovers() && o.during(d.First, d.To) })
+		caused := d.Lost || d.OutOfTime || d.To-d.From >= lifeOfID || strings.Contains(d.Text, "TOOLATE") ||
+			recovered && strings.Contains(d.Text, "recovered or restored")
+		v.rule(p(120), caused && !d.Read, "a call ended in ErrUnknown, with time left or as a read: %+v", d)
+	}
 }

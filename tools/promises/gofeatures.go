@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,10 @@ func featureLoad() {
 	plantCrowd()
 	follow(dial(client.Options{}))
 	lightLoad(0.05)
+	addFeatureClients()
+}
+
+func addFeatureClients() {
 	for g := range w.groups {
 		for _, by := range []way{rawWay(newCaller("app")), rawWay(newCaller("app")), goWay, proxyWay()} {
 			every(0.03, func() { useDocument(g, by) })
@@ -41,22 +46,30 @@ func briefly() (context.Context, context.CancelFunc) {
 // follow starts a stock client's consumer, and two loops that share a Go consumer's name.
 func follow(c *client.Client) {
 	poller := newCaller("app")
-	subscribe(poller, "a:raw")
+	prefix := map[bool]string{true: followedPrefix}[rec.Wide]
+	subscribe(poller, "a:raw", map[bool][]string{true: {"PREFIX", prefix}}[rec.Wide]...)
 	go pollEvents(poller, "a:raw")
 	ctx, cancel := patiently()
 	defer cancel()
-	must(c.SubscribeEvents(ctx, "a:go", client.Selection{}))
+	must(c.SubscribeEvents(ctx, "a:go", client.Selection{Prefix: prefix}))
 	rec.Subscribed = true
 	for _, c := range []*client.Client{c, dial(client.Options{})} {
-		go func() {
-			for ; ; sleep(0.5) {
-				err := client.Bytes(c).ConsumeEvents(context.Background(), client.EventConsumer[[]byte]{Name: "a:go", Concurrent: true, Handle: func(_ context.Context, e client.Event[[]byte]) error {
-					recordEvent(Event{Via: "go", Key: e.Key, Kind: string(e.Kind), Value: string(e.Value), Serial: e.Serial, Version: e.Version, Times: e.Times})
-					return nil
-				}})
-				expect(p(140), false, "ConsumeEvents ended with %v", err)
-			}
-		}()
+		go consumeEvents(c, "go", true)
+	}
+	if rec.Wide {
+		must(c.SubscribeEvents(ctx, "a:selective", client.Selection{Prefix: selectedPrefix}))
+		go consumeEvents(c, "selective", false)
+	}
+}
+
+func consumeEvents(c *client.Client, via string, concurrent bool) {
+	for ; !feedsAreOver.Load(); sleep(0.5) {
+		err := client.Bytes(c).ConsumeEvents(context.Background(), client.EventConsumer[[]byte]{Name: "a:" + via, Concurrent: concurrent, Handle: func(_ context.Context, e client.Event[[]byte]) error {
+			recordEvent(Event{Via: via, Key: e.Key, Kind: string(e.Kind), Value: string(e.Value), Owner: e.Owner, Name: e.Timer + e.FormerOwner,
+				Serial: e.Serial, Version: e.Version, Times: e.Times})
+			return nil
+		}})
+		expect(p(140), feedsAreOver.Load(), "ConsumeEvents ended with %v", err)
 	}
 }
 
@@ -172,10 +185,14 @@ func fenceOwner() (attempt func()) {
 	defer cancel()
 	owner, how := fresh(), client.Fencing{Heirs: [][]string{nil, {"heir1", "heir2"}}[rand.N(2)]}
 	var owned []client.Info
+	var fencing atomic.Bool
 	create := func() {
 		key := keyIn(len(owned), "fenced")
 		if stamp, err := anyStore().Create(ctx, key, owner, nil); err == nil {
 			owned = append(owned, client.Info{Key: key, Stamp: stamp})
+		} else if errors.Is(err, client.ErrFenced) {
+			_, err := anyStore().Get(ctx, key)
+			expect(p(43, 143), fencing.Load() && err != nil, "the create of %s got ErrFenced before its owner was fenced, or was applied", key)
 		}
 	}
 	for range 6 {
@@ -188,7 +205,13 @@ func fenceOwner() (attempt func()) {
 			create()
 		}
 	})
-	_, err := goClients[0].FenceOwner(ctx, owner, how)
+	fencing.Store(true)
+	var err error
+	if rec.Wide && chance(0.5) {
+		err = fenceByCommands(owner, how.Heirs)
+	} else {
+		_, err = goClients[0].FenceOwner(ctx, owner, how)
+	}
 	done.Store(true)
 	if writer.Wait(); err != nil || len(owned) == 0 {
 		return nil
@@ -214,4 +237,24 @@ func fenceOwner() (attempt func()) {
 			}
 		}
 	}
+}
+
+func fenceByCommands(owner string, heirs []string) error {
+	c := newCaller("app")
+	defer c.close()
+	var named []string
+	for _, heir := range heirs {
+		named = append(named, "HEIR", heir)
+	}
+	if inEveryGroup(c, func(anchor string) (r any) {
+		for cursor := "0"; ; {
+			r = c.insist(resend, anchor, slices.Concat([]string{"OWNER.FENCE", anchor, owner, "PREFIX", "a:"}, named, []string{"CURSOR", cursor})...)
+			if cursor = fmt.Sprint(item(r, 0)); cursor == "0" || word(r) != "" {
+				return r
+			}
+		}
+	}) == nil {
+		return client.ErrUnavailable
+	}
+	return nil
 }

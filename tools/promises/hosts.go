@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,10 +17,17 @@ import (
 type machine struct {
 	*process
 	ip, dir string
+	// binary, if set, is its own copy, which an upgrade replaces.
+	binary string
+	// snapshot is an earlier copy of its folder, with the bundle and the voters' data.
+	snapshot string
+	// busy is held by whoever stops, starts or harms it, where several may.
+	busy   sync.Mutex
+	member atomic.Bool
 }
 
 func (m *machine) start(args ...string) {
-	m.process = w.spawn(m.ip, "up-"+m.ip, append([]string{"up", "--dir", m.dir}, args...)...)
+	m.process = w.spawnIn(w.host(m.ip), "up-"+m.ip, cmp.Or(m.binary, w.muster), append([]string{"up", "--dir", m.dir}, args...)...)
 }
 
 // signal reaches every process in the machine's network namespace, all of which this scenario has started.
@@ -39,12 +47,29 @@ func (m *machine) signal(s syscall.Signal) {
 	}
 }
 
+// join starts it with an empty disk.
+func (m *machine) join() {
+	m.dir, m.snapshot = filepath.Join(w.dir, m.ip), ""
+	must(os.RemoveAll(m.dir))
+	must(os.Mkdir(m.dir, 0o700))
+	m.member.Store(true)
+	m.start("--join", filepath.Join(w.folder, "hosts", m.ip+".join"))
+}
+
+// install puts a new copy of a binary in the place of the one that runs.
+func (m *machine) install(binary string) {
+	m.binary = filepath.Join(w.dir, "binaries", m.ip)
+	run("", "install", "-D", binary, m.binary+".new")
+	must(os.Rename(m.binary+".new", m.binary))
+}
+
 func startMachines(n int) (machines []*machine) {
-	for i := range n {
-		m := &machine{ip: fmt.Sprint("10.9.0.", i+1)}
-		m.dir = filepath.Join(w.dir, m.ip)
-		must(os.Mkdir(m.dir, 0o700))
-		m.start("--join", filepath.Join(w.folder, "hosts", m.ip+".join"))
+	for _, ip := range slices.Concat(hostRange("10.9.0.", 1, n), map[bool][]string{true: witnessHosts}[w.apart]) {
+		m := &machine{ip: ip}
+		if w.wide {
+			m.install(w.muster)
+		}
+		m.join()
 		machines = append(machines, m)
 	}
 	for g, row := range w.homes() {
@@ -107,7 +132,7 @@ func hosts(seconds float64) {
 	for !done.Load() && now() < until {
 		w.rng.Shuffle(5, func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
 		n, kind := 1+w.rng.IntN(2), w.rng.IntN(5)
-		rec.Faults[[]string{"kill machines", "cut the power of all machines", "pause machines", "cut off machines", "keep the fleet's files from machines"}[kind]]++
+		countFault([]string{"kill machines", "cut the power of all machines", "pause machines", "cut off machines", "keep the fleet's files from machines"}[kind])
 		if kind == 1 {
 			n = 5
 		}
@@ -163,7 +188,7 @@ func hosts(seconds float64) {
 	m := machines[0]
 	m.signal(syscall.SIGKILL)
 	slot := slices.IndexFunc(w.homes()[0], func(addr string) bool { return ipOf(addr) == m.ip })
-	must(os.MkdirAll(filepath.Join(w.dir, "disks"), 0o700))
+
 	folder := w.folder
 	w.folder = stolen
 	thief := w.start(0, slot, "10.9.1.1:7000", w.copyDisk(filepath.Join(m.dir, "data", fmt.Sprint("g0-s", slot))))

@@ -22,10 +22,20 @@ const idsAhead = 5
 // newID returns a dated ID.
 func newID() string { return fmt.Sprint(time.Now().UnixMilli(), "-", serials.Add(1)) }
 
+// newUUID returns the other form of a dated ID.
+func newUUID() string {
+	ms := time.Now().UnixMilli()
+	return fmt.Sprintf("%08x-%04x-7000-8000-%012x", ms>>16, ms&0xffff, serials.Add(1))
+}
+
 // birthOf returns an ID's date by the record's clock.
 func birthOf(id string) float64 {
-	date, _, _ := strings.Cut(id, "-")
-	ms, err := strconv.ParseInt(date, 10, 64)
+	date, rest, _ := strings.Cut(id, "-")
+	base := 10
+	if len(date) == 8 { // a UUID
+		date, base = date+rest[:4], 16
+	}
+	ms, err := strconv.ParseInt(date, base, 64)
 	must(err)
 	return time.UnixMilli(ms).Sub(epoch).Seconds()
 }
@@ -61,7 +71,9 @@ func recordLateID(key, id string, from float64) {
 // judgeLateIDs allows TOOLATE only for an ID whose window has ended, or whose reply a recover may have lost.
 func (v *verdict) judgeLateIDs() {
 	for _, id := range v.LateIDs {
-		recovered := slices.ContainsFunc(v.Orders, func(o Order) bool { return o.recovers() && o.during(id.Born-idsAhead, id.At) })
+		recovered := slices.ContainsFunc(v.Orders, func(o Order) bool {
+			return (o.recovers() || o.confirms("restore")) && o.during(id.Born-idsAhead, id.At)
+		})
 		v.rule(p(40, 114), id.At-id.Born >= window || recovered, "a write of %s got TOOLATE at %.3fs, though its ID was from %.3fs", id.Key, id.At, id.Born)
 	}
 }

@@ -11,30 +11,24 @@ import (
 
 // A checker that borrowed Muster's parser or model would share its mistakes. The Go client is under test, so
 // only the files that make calls through it may import it.
-func TestTheOutsideChecksShareNoCodeWithMuster(t *testing.T) {
+func TestTheOutsideCheckSharesNoCodeWithMuster(t *testing.T) {
 	const module = "example.com/muster"
-	for dir, callers := range map[string][]string{
-		".":        {"clients.go", "goclient.go", "gofeatures.go", "late.go", "load.go", "pipelines.go"},
-		"../audit": {"goclient.go"},
-	} {
-		files, _ := filepath.Glob(filepath.Join(dir, "*.go"))
-		if len(files) == 0 {
-			t.Errorf("%s has no source", dir)
+	callers := strings.Fields(`batches.go clients.go goclient.go gofeatures.go handoffs.go late.go listings.go load.go losses.go
+		pipelines.go programs.go splices.go wide.go`)
+	files, _ := filepath.Glob("*.go")
+	if len(files) == 0 {
+		t.Error("there is no source")
+	}
+	for _, file := range files {
+		tree, err := parser.ParseFile(token.NewFileSet(), file, nil, parser.ImportsOnly)
+		if err != nil {
+			t.Fatal(err)
 		}
-		for _, file := range files {
-			if strings.HasSuffix(file, "_test.go") {
-				continue
-			}
-			tree, err := parser.ParseFile(token.NewFileSet(), file, nil, parser.ImportsOnly)
-			if err != nil {
-				t.Fatal(err)
-			}
-			for _, spec := range tree.Imports {
-				path := strings.Trim(spec.Path.Value, `"`)
-				underTest := path == module+"/client" && slices.Contains(callers, filepath.Base(file))
-				if strings.HasPrefix(path, module) && !underTest {
-					t.Errorf("%s imports %s", file, path)
-				}
+		for _, spec := range tree.Imports {
+			path := strings.Trim(spec.Path.Value, `"`)
+			underTest := path == module+"/client" && slices.Contains(callers, file)
+			if strings.HasPrefix(path, module) && !underTest {
+				t.Errorf("%s imports %s", file, path)
 			}
 		}
 	}

@@ -54,7 +54,7 @@ func flood(v *voter, class string) (shed int64) {
 	commands, ops, key := [][]string{{"CLIENT", "UNORDERED"}, {"CLIENT", "PRIORITY", class}}, make([]Op, 6000), ""
 	for i := range ops {
 		if i%100 == 0 {
-			key = keyIn(v.group, "log")
+			key = bulkKeyIn(v.group, "log")
 		}
 		ops[i] = Op{Model: "log", Key: key, Verb: "push", Via: "flood", Value: fresh(), Host: v.addr, From: now(), Sent: now()}
 		commands = append(commands, ops[i].words([]string{"", newID()}[i%2]))

@@ -141,7 +141,7 @@ func loseAndRecover(history map[*voter][]string) {
 	note("OUTCOME: a hash slot froze: %v", await(4, sawFrozen.Load))
 	sleep(w.between(0, 0.05))
 	lost := w.rng.Perm(w.groups)[:1+w.rng.IntN(w.groups)]
-	rec.Faults[fmt.Sprint("take ", len(lost), " groups back")]++
+	countFault(fmt.Sprint("take ", len(lost), " groups back"))
 	for _, g := range lost {
 		kill(w.seats[g]...)
 	}

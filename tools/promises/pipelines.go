@@ -12,9 +12,13 @@ import (
 // pipelineLoad adds callers that share a Store.Pipeline, at any priority, and contend for the other clients' sessions.
 func pipelineLoad() {
 	lightLoad(0.1)
+	addPipelines(6)
+}
+
+func addPipelines(callers int) {
 	for i, c := range goClients {
 		call := sharePipeline(c, i == 0)
-		for n := range 6 * w.groups {
+		for n := range callers * w.groups {
 			every(0.03, func() { useSession(n%w.groups, func(ops []Op) { viaGo(ops, call) }, false) })
 		}
 	}
@@ -62,14 +66,14 @@ func beginCall(ctx context.Context, pipe *client.Pipeline[[]byte], tag uint64, o
 	case "get":
 		pipe.Get(ctx, tag, o.Key)
 	case "create":
-		pipe.Create(ctx, tag, o.Key, o.Owner, []byte(o.Value), options...)
+		pipe.Create(ctx, tag, o.Key, o.Owner, []byte(padded(o.Value)), options...)
 	case "update":
-		pipe.Update(ctx, tag, o.Key, o.Fence, []byte(o.Value), options...)
+		pipe.Update(ctx, tag, o.Key, o.Fence, []byte(padded(o.Value)), options...)
 	case "handover":
 		if o.Value == "" {
 			pipe.Handover(ctx, tag, o.Key, o.Fence, o.Owner, options...)
 		} else {
-			pipe.HandoverWith(ctx, tag, o.Key, o.Fence, o.Owner, []byte(o.Value), options...)
+			pipe.HandoverWith(ctx, tag, o.Key, o.Fence, o.Owner, []byte(padded(o.Value)), options...)
 		}
 	case "touch":
 		pipe.Touch(ctx, tag, o.Key, o.Fence, ttl)

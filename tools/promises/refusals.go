@@ -13,7 +13,11 @@ type Order struct {
 
 func (o Order) during(from, to float64) bool { return o.From <= to && from <= o.To }
 
-func (o Order) recovers() bool { return o.Args[0] == "recover" && o.flag("--confirm") != "" }
+func (o Order) recovers() bool { return o.confirms("recover") }
+
+func (o Order) confirms(command string) bool {
+	return o.Args[0] == command && o.flag("--confirm") != ""
+}
 
 func (o Order) flag(name string) string {
 	if i := slices.Index(o.Args, name); i >= 0 && i+1 < len(o.Args) {
@@ -27,7 +31,10 @@ func (o Order) seats(q Probe) bool {
 	if o.Args[0] == "site" {
 		return o.flag("return") == zoneOf(ipOf(q.Host))
 	}
-	return o.recovers() && (o.flag("--group") == strconv.Itoa(q.Group) || slices.Contains(o.Args, "--all")) || o.Args[0] == "replace" && o.flag("--with") == q.Host
+	all := slices.Contains(o.Args, "--all")
+	its := o.flag("--group") == strconv.Itoa(q.Group) || o.flag("--witness") == strconv.Itoa(q.Group-firstWitness)
+	placesVoters := slices.Contains([]string{"host", "rebalance"}, o.Args[0])
+	return o.recovers() && (its || all) || o.Args[0] == "replace" && (o.flag("--with") == q.Host || all) || placesVoters
 }
 
 // A Refusal is a process's report of the state "refused", to a request that was made between From and To.
@@ -43,6 +50,7 @@ func (v *verdict) judgeRefusals() {
 		first[r.Boot] = r
 	}
 	for boot, r := range first {
+		v.rule(p(113, 189), !v.Pristine, "a voter said refused at %.3fs, though no disk had been copied", r.To)
 		i := slices.IndexFunc(v.Probes, func(q Probe) bool { return q.Ready && q.Boot == boot && q.From > r.To })
 		if i < 0 {
 			v.rule(p(113), true, "")

@@ -31,14 +31,8 @@ func reserveInline(group int, c *caller) {
 	key := keyBeside(alias)
 	swap := func(expected, value string, words ...string) (r any) {
 		o := Op{Model: "register", Key: alias, Verb: "swap", Via: "reserve", Expect: expected, Value: value, From: now(), Sent: now()}
-		words = append(words, "ID", newID())
-		for r = unsent; !decided(r) && now() < o.From+resend; o.absorb(r) {
-			replies, _ := c.attempt(key, o.From+resend, words)
-			if r = replies[0]; strings.HasPrefix(fmt.Sprint(r), "ERR TAKEN") {
-				r = failure("CONFLICT")
-			}
-			expect(p(153), word(r) != "ERR" || !decided(r), "%v got %v", words, r)
-		}
+		r = c.pursue(&o, key, words...)
+		expect(p(153), word(r) != "ERR" || !decided(r), "%v got %v", words, r)
 		l.done(o)
 		return r
 	}

@@ -32,7 +32,7 @@ func witnessesDown(float64) {
 	real := goBack(v, 3, false, 4)
 	kill(witnesses...)
 	tryOldDisks(v, real, func(bool) {
-		reviveWitness(witnesses...)
+		revive(witnesses...)
 		expect(p(24), await(patience, anyIn("recovery-required", v...)), "the group did not latch when its witnesses came back")
 	})
 	finish()
@@ -104,8 +104,8 @@ func tryToFork(how forking) (forked bool) {
 		await(patience, anyIn("recovery-required", copies...))
 		hide := w.filter(fmt.Sprintf("ip saddr %s ip daddr %s drop", clientIP, set(ips(v[:3]))))
 		expect(p(28), await(patience, func() bool {
-			plan := w.plan(0)
-			return plan != nil && w.confirm(0, plan) == nil
+			plan := planFor(v)
+			return plan != nil && w.confirm(plan) == nil
 		}), "recover did not mend a group whose old voters were cut off")
 		hide()
 		lift = ban(p(3, 124), "a recover had written it off", v[:3]...)

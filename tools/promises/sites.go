@@ -30,13 +30,13 @@ func sites(float64) {
 		zone, site := zoneOf(machines[z].ip), []*machine{machines[z], machines[z+3]}
 		rest := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return slices.Contains(site, m) })
 		data, back := filepath.Join(site[0].dir, "data"), func() { each(site, on) }
-		rec.Faults[[]string{"cut off a zone", "drain a zone, which returns on old and empty disks", "cut the power, and leave a zone dark"}[way]]++
+		countFault([]string{"cut off a zone", "drain a zone, which returns on old and empty disks", "cut the power, and leave a zone dark"}[way])
 		switch way {
 		case 0:
 			back = w.part([]string{site[0].ip, site[1].ip}, clientIPs, "drop")
 			expectServed(145, "with a zone cut off")
 		case 1:
-			must(os.MkdirAll(filepath.Join(w.dir, "disks"), 0o700))
+
 			old := w.copyDisk(data)
 			insist(p(145), "site", "drain", zone)
 			each(site, off)

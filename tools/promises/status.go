@@ -11,14 +11,18 @@ import (
 )
 
 func (w *world) get(addr, path, user string) (*http.Response, string) {
+	return w.getBy(w.web, addr, path, user)
+}
+
+func (w *world) getBy(web *http.Client, addr, path, user string) (*http.Response, string) {
 	ip, port, _ := strings.Cut(addr, ":")
 	n, _ := strconv.Atoi(port)
-	scheme := map[bool]string{true: "http", false: "https"}[path == "/readyz"]
+	scheme := map[bool]string{true: "http", false: "https"}[path == "/readyz" || w.plain]
 	request, _ := http.NewRequest("GET", fmt.Sprintf("%s://%s:%d%s", scheme, ip, n+2, path), nil)
 	if user != "" {
 		request.SetBasicAuth(user, w.password(user))
 	}
-	response, err := w.web.Do(request)
+	response, err := web.Do(request)
 	if err != nil {
 		return nil, ""
 	}
@@ -27,18 +31,23 @@ func (w *world) get(addr, path, user string) (*http.Response, string) {
 	return response, string(body)
 }
 
-// ready asks /readyz, and records the answer.
-func ready(addr string) bool {
+func ready(addr string) bool { return probe(w.web, addr).Ready }
+
+// firstWitness is the group that /readyz gives for witness 0.
+const firstWitness = 16384
+
+// probe asks /readyz, and records the answer.
+func probe(web *http.Client, addr string) Probe {
 	q := Probe{From: now(), Host: addr}
-	response, _ := w.get(addr, "/readyz", "")
+	response, _ := w.getBy(web, addr, "/readyz", "")
 	if response == nil {
-		return false
+		return q
 	}
 	h := response.Header
 	q.To, q.Ready, q.Boot = now(), response.StatusCode == 200, h.Get("Muster-Boot")
 	fmt.Sscan(h.Get("Muster-Group")+" "+h.Get("Muster-Slot")+" "+h.Get("Muster-Era")+" "+h.Get("Muster-Generation"), &q.Group, &q.Slot, &q.Era, &q.Generation)
 	add(&rec.Probes, q)
-	return q.Ready
+	return q
 }
 
 func allReady(list []string) bool {
@@ -47,7 +56,10 @@ func allReady(list []string) bool {
 
 type status struct {
 	State, Role, Reason string
-	Self                struct{ Boot string }
+	// Grounds say why a leader has not given the process its slot.
+	Grounds    string
+	Self       struct{ Boot string }
+	Unrepaired []json.RawMessage
 }
 
 func statusOf(addr string) (s status) {
@@ -87,7 +99,31 @@ func ban(promises []int, why string, vs ...*voter) (lift func()) {
 	from, list := now(), addrs(vs)
 	return func() {
 		for _, addr := range list {
-			add(&rec.Bans, Ban{from, now(), addr, why, promises})
+			add(&rec.Bans, Ban{From: from, To: now(), Host: addr, Group: vs[0].group, Why: why, Promises: promises})
 		}
 	}
+}
+
+// banGroup is ban for wherever a group's voters may be, and for the clients that do not say who answered them.
+func banGroup(promises []int, why string, v []*voter) (lift func()) {
+	var everywhere []*voter
+	for _, x := range v[0].peers() {
+		for _, addr := range distinct(append(x.places(), x.addr)) {
+			everywhere = append(everywhere, &voter{group: x.group, addr: addr})
+		}
+	}
+	from, liftHosts := now(), ban(promises, why, everywhere...)
+	return func() {
+		if liftHosts(); !v[0].witness && !rec.Moving {
+			add(&rec.Bans, Ban{From: from, To: now(), Group: v[0].group, Why: why, Promises: promises})
+		}
+	}
+}
+
+func expectState(promises []int, state, why string, vs ...*voter) bool {
+	reached, others := await(patience, anyIn(state, vs...)), ""
+	if !reached {
+		others = describe(addrs(vs))
+	}
+	return expect(promises, reached, "nobody said %s, though %s:%s", state, why, others)
 }

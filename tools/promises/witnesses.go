@@ -2,41 +2,33 @@ package main
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 )
 
 // witnessHosts run the witnesses alone, so that no fault of a data group's hosts touches them.
-var witnessHosts = []string{"10.9.200.1", "10.9.200.2", "10.9.200.3", "10.9.200.4", "10.9.200.5"}
+var witnessHosts = hostRange("10.9.200.", 1, 5)
 
-// withWitnesses returns a scenario's flags for a fleet that has two witnesses. Machines that run muster up run those too.
-func (s scenario) withWitnesses() []string {
-	flags := slices.Concat(s.flags, []string{"--witnesses", "2"})
-	if s.machines {
-		return flags
+// witnessFlags give a fleet two witnesses. Machines that run muster up run those too, unless the witnesses are kept apart.
+func (s scenario) witnessFlags() []string {
+	switch {
+	case s.from == lastWithoutWitnesses:
+		return nil
+	case s.shared || s.machines && !s.apart:
+		return []string{"--witnesses", "2", "--witnesses-share-hosts"}
 	}
-	return append(flags, "--witness-hosts", strings.Join(witnessHosts, ","))
+	return []string{"--witnesses", "2", "--witness-hosts", namesOf(witnessHosts)}
 }
 
-// startWitnesses starts those that fleet.toml has. A voter's group is then its witness's number.
+// startWitnesses starts those that fleet.toml has.
 func (w *world) startWitnesses() {
 	for n, row := range w.rows("witness") {
 		w.witnesses = append(w.witnesses, nil)
 		for slot, addr := range row {
-			disk := filepath.Join(w.dir, "witness", "data", fmt.Sprint(n, "-", slot))
-			w.witnesses[n] = append(w.witnesses[n], &voter{group: n, slot: slot, addr: addr, disk: disk})
+			w.witnesses[n] = append(w.witnesses[n], &voter{witness: true, group: n, slot: slot, addr: addr, home: addr, disk: w.diskAt(ipOf(addr))})
 		}
-		reviveWitness(w.witnesses[n]...)
-	}
-}
-
-func reviveWitness(vs ...*voter) {
-	for _, v := range vs {
-		note("start witness %d slot %d at %s", v.group, v.slot, v.addr)
-		v.process = w.spawn(v.ip(), fmt.Sprint("witness", v.group), "serve", "--dir", w.folder,
-			"--witness", strconv.Itoa(v.group), "--slot", strconv.Itoa(v.slot), "--data", v.disk)
+		revive(w.witnesses[n]...)
 	}
 }
 
@@ -44,7 +36,7 @@ var harms = []struct {
 	name string
 	do   func(some []*voter) (undo func())
 }{
-	{"kill", func(some []*voter) func() { kill(some...); return func() { reviveWitness(some...) } }},
+	{"kill", func(some []*voter) func() { kill(some...); return func() { revive(some...) } }},
 	{"pause", func(some []*voter) func() { return freeze(some...) }},
 	{"cut off", cutOffWitness},
 }

@@ -3,9 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
 )
 
 // In these faults no plan that loses a write is confirmed, so no loss is excused.
@@ -105,18 +103,10 @@ func loseWitness(witness []*voter) {
 	for _, x := range witness[:3+w.rng.IntN(2)] {
 		must(os.RemoveAll(x.disk))
 	}
-	reviveWitness(witness...)
-	command := []string{"recover", "--witness", strconv.Itoa(witness[0].group)}
-	expect(p(28), await(patience, func() bool {
-		out, _ := w.operate(command...)
-		if m := regexp.MustCompile(`--confirm (\w+)`).FindStringSubmatch(out); m != nil {
-			_, err := w.operate(append(command, "--confirm", m[1])...)
-			return err == nil
-		}
-		if m := regexp.MustCompile(`(?m)--dead (w\S+)$`).FindStringSubmatch(out); m != nil {
-			command = append(command[:3:3], "--dead", m[1])
-		}
-		return false
+	revive(witness...)
+	expect(p(28, 221), await(patience, func() bool {
+		plan := planFor(witness)
+		return plan != nil && w.confirm(plan) == nil
 	}), "recover did not mend witness %d", witness[0].group)
 }
 
@@ -138,7 +128,7 @@ var linkFaults = []fault{
 		heal := w.filter(fmt.Sprintf("ip saddr %s ip daddr %s tcp flags & (fin | rst) != 0 drop", set(ips(witness[1:])), set(ips(v))))
 		for _, x := range witness[1:] {
 			kill(x)
-			reviveWitness(x)
+			revive(x)
 			settle(p(4), x)
 		}
 		heal()
@@ -146,7 +136,7 @@ var linkFaults = []fault{
 		from := now()
 		expect(p(133), served(v[0].group, 10), "group %d saved nothing for 10 s, though its witness had four voters", v[0].group)
 		note("OUTCOME: served after %.1f s", now()-from)
-		reviveWitness(witness[0])
+		revive(witness[0])
 		settle(p(4), witness...)
 	}},
 	{"harm a witness during a founding", func(v []*voter) {
@@ -156,7 +146,7 @@ var linkFaults = []fault{
 		if some := witness[:1+w.rng.IntN(5)]; w.rng.IntN(2) == 0 {
 			kill(some...)
 			restart(v[:w.rng.IntN(6)])
-			reviveWitness(some...)
+			revive(some...)
 		} else {
 			thaw := freeze(some...)
 			sleep(w.between(0.2, 3))
