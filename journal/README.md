@@ -162,6 +162,7 @@ and for [each series of runs](runs).
 ## The code
 - [boundary](boundary.md): Separating what keeps the promises from what only decides when
 - [harnesses](harnesses.md): Harnesses: what was merged, and what stays apart
+- [one-outside-checker](one-outside-checker.md): One outside checker, of three
 - [packages-by-job](packages-by-job.md): Splitting the operator's code by job
 - [simplification](simplification.md): Simplifying after fast growth
 - [voter-structure](voter-structure.md): One owner for each piece of the voter's state

@@ -10,7 +10,7 @@ has to be added again. We went through them, and asked of each whether it differ
 | `internal/lab/drill`, `test` | scripts over the rig | unchanged |
 | `tools/scale` | process control, `cp -r`, a readiness probe, and a client and checker for a frozen leader; no test | **merged** |
 | `tools/measure` | scripts over the rig, with its own build step and failure handling | those two moved to the rig, and are shared with `rigtest` and `scale` |
-| `tools/audit` | everything | stays: it imports nothing of Muster's but the client that it audits, so that one mistake cannot blind both it and the drills |
+| `tools/audit` | everything | stayed, and was later [merged into `tools/promises`](one-outside-checker.md): it imports nothing of Muster's but the client that it audits, so that one mistake cannot blind both it and the drills |
 | `internal/lab/sim` | faults on a simulated clock, network and disk | stays: it has no processes to share |
 | `examples/smf`, and the tests of `up` | they run `muster up` | stay: that is the product's own launcher, and an example should use only what a user has |
 

@@ -4,7 +4,7 @@ These are the audits up to `0dca629`, as they were written then: "the final code
 
 ## The promises
 
-[`tools/audit`](../../tools/audit) tries to prove the documents wrong from outside. It starts real voters, loads them, harms them, records what every
+`tools/audit`, which is now [part of another checker](../one-outside-checker.md), tries to prove the documents wrong from outside. It starts real voters, loads them, harms them, records what every
 client sent and got back, and checks that record against each promise. Its Redis client, process control and checker share no code with Muster.
 It also drives the shipped Go client, and puts what its calls return into the same record.
 

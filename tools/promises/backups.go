@@ -76,6 +76,7 @@ func restoreBackup(harm func()) {
 	if !w.machines {
 		settle(p(4, 107), slices.Concat(w.seats...)...)
 	}
+	listByCommands(c)
 	readAll(func(o Op) {
 		if o.Via, o.From, o.Sent, o.To = "restored", b.from, b.from, b.to; o.Model != "cell" && o.Model != "document" {
 			add(&rec.Ops, o)

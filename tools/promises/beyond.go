@@ -84,6 +84,9 @@ func (f lossyFault) scenario() scenario {
 			createMortals(g)
 			every(0.05, func() { useAlias(g) })
 		}
+		lister := newCaller("app")
+		every(1, func() { listByCommands(lister) })
+		every(0.02, holdAliases(newCaller("app")))
 		readMarkers := writeMarkers()
 		calm.Store(false)
 		sleep(4)

@@ -169,6 +169,9 @@ func outOfTime(ctx context.Context) bool {
 	return ctx.Err() != nil || ok && !time.Now().Before(due)
 }
 
+// lifeOfID is the fewest seconds after which the Go client gives up on a command. It reads its group's log time a little late.
+const lifeOfID = window*5/6 - 10 - 1
+
 // A Doubt is one call that ended in ErrUnknown. First is when its write was first tried.
 type Doubt struct {
 	First, From, To       float64
@@ -178,7 +181,7 @@ type Doubt struct {
 
 // judgeDoubts allows only the causes that docs/reference/go-client.md gives.
 func (v *verdict) judgeDoubts() {
-	const lifeOfID = window*5/6 - 10 - 1 // the client reads its group's log time a little late
+
 	for _, d := range v.Doubts {
 		recovered := len(v.Losses) > 0 || slices.ContainsFunc(v.Orders, func(o Order) bool { return o.recovers() && o.during(d.First, d.To) })
 		caused := d.Lost || d.OutOfTime || d.To-d.From >= lifeOfID || strings.Contains(d.Text, "TOOLATE") ||

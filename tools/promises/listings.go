@@ -66,9 +66,16 @@ func (l Listing) record(prefix string, want int, found []any) {
 			l.Strangers = append(l.Strangers, key)
 		}
 	}
-	if !mayHaveLost("", -1) {
-		add(&rec.Listings, l)
+	if loss := losing.Load(); loss != nil && loss.Groups != nil { // a restore keeps every standing session
+		for i := range l.Seen {
+			if l.Counted {
+				return
+			} else if mayHaveLost(standingKey(i), -1) {
+				l.Seen[i] = 1
+			}
+		}
 	}
+	add(&rec.Listings, l)
 }
 
 // spread runs do for each of so many items, on several callers.
@@ -263,11 +270,15 @@ func listAndFenceSlowly() (step func()) {
 		l, gap := Listing{How: "a slow List", Promises: p(72, 280), From: now()}, pick(0, 0.02, 0.05)
 		var found []any
 		var err error
+		asked := now()
 		for info, failed := range c.List(ctx, client.Filter{Owner: fmt.Sprint(name, turn)}) {
-			found, err = append(found, info.Key), errors.Join(err, failed)
+			if found, err = append(found, info.Key), failed; err != nil {
+				break
+			}
 			sleep(gap)
+			asked = now()
 		}
-		if expect(p(72, 280), err == nil || now()-l.From > patience-5, "a slow listing failed after %.1f s, with time left: %v", now()-l.From, err); err == nil {
+		if expect(p(72, 280), err == nil || now()-asked >= lifeOfID || outOfTime(ctx), "a slow listing failed after a wait of %.1f s: %v", now()-asked, err); err == nil {
 			l.record(name, sessions, found)
 		}
 		for range 10 {
@@ -275,7 +286,7 @@ func listAndFenceSlowly() (step func()) {
 				ctx, cancel := patiently()
 				from := now()
 				_, err := c.FenceOwner(ctx, fmt.Sprint(name, turn), client.Fencing{Heirs: []string{fmt.Sprint(name, turn+1)}, TTL: 20 * time.Second})
-				expect(p(144, 281), err == nil || now()-from > patience-5, "FenceOwner failed after %.1f s, with time left: %v", now()-from, err)
+				expect(p(144, 281), err == nil || now()-from >= lifeOfID, "FenceOwner failed after %.1f s, with time left: %v", now()-from, err)
 				done = err == nil
 				cancel()
 			}

@@ -65,10 +65,10 @@ func beginLoss(groups []int) { losing.Store(&Loss{From: now(), To: math.MaxFloat
 
 func lossHasBegun() bool { return rec.Lossy || losing.Load() != nil }
 
-// mayHaveLost reports whether a loss may cover what was written to a key, or with "" to any, at some time.
+// mayHaveLost reports whether a loss may cover what was written to a key at some time.
 func mayHaveLost(key string, at float64) bool {
 	l := losing.Load()
-	return l != nil && at <= l.To && (key == "" || l.Groups == nil || slices.Contains(l.Groups, rec.firstOwner(key)))
+	return l != nil && at <= l.To && (l.Groups == nil || slices.Contains(l.Groups, rec.firstOwner(key)))
 }
 
 // lossOf returns the loss that may have taken some of a key's writes, or nil. An alias is also lost with a session that carried it.

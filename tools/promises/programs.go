@@ -73,7 +73,7 @@ func programLoad() {
 	for team := range 24 {
 		for range 3 {
 			c, depth := &program{}, []int{1, 24}[team%2]
-			every(0.02*float64(depth+3), func() {
+			every(0.01*float64(depth+3), func() {
 				c.playWithCells(team, depth, map[bool]float64{true: 0.05 + 0.3*rand.Float64(), false: patience}[team < 4])
 			})
 		}

@@ -27,7 +27,7 @@ func (detourLog) Write(line []byte) (int, error) {
 
 // outliving gives a fault the Go clients' load, and a push that it is to send by several ways.
 func outliving(name string, hold func(v []*voter, push []string, save func())) scenario {
-	return scenario{name: name, groups: 2, hosts: 10, wide: true, idle: true, pristine: true, stakes: p(11, 64, 115, 237), run: func(float64) {
+	return scenario{name: name, groups: 2, hosts: 10, wide: true, plain: true, idle: true, pristine: true, stakes: p(11, 64, 115, 237), run: func(float64) {
 		w.form()
 		goLoad()
 		sleep(2)
@@ -60,7 +60,10 @@ func goLoad() {
 func connectTo(v *voter, forms ...string) (c *conn) {
 	if !await(patience, func() bool {
 		c, _ = login(v.addr, w.tls, "app", w.password("app"))
-		return c != nil && !slices.ContainsFunc(forms, func(form string) bool { return word(c.call(2, "CLIENT", form)) != "" })
+		return c != nil && !slices.ContainsFunc(forms, func(form string) bool {
+			refused := word(c.call(2, "CLIENT", form)) != ""
+			return refused || form == "SPLICE" && c.call(2, "AUTH", "app", w.password("app")) != "OK" // it now speaks to the leader
+		})
 	}) {
 		panic(fmt.Sprint(v.addr, " refused CLIENT ", forms))
 	}

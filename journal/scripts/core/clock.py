@@ -1,1 +1,0 @@
-../../../test/openbugs/testdata/clocks/clock.py
