@@ -110,7 +110,7 @@ All names below are in `tools/promises`.
 - **Passwords** are always on. The audit turned them off with TLS, and now only TLS is off.
 - **Faults come in rounds.** The audit's groups each went at their own pace. A repair of aliases therefore needs no excuse for another group's fault.
 - **Load.** A wide load makes about 3,000 calls a second, as `.ci/deep` had the audit do. The audit's default was ten times that, and `-ease` below 1 goes only part of the way.
-- **Not ported:** the recorder's `-no-ids` and `-control`, which only showed a limit or left a trigger out, and the test that compared the audit's checker with an exhaustive search, which the judge now is.
+- **Not ported:** the recorder's `-no-ids` and `-control`, which only showed a limit or left a trigger out, the tests of the audit's own resending, and those that compared its checker with a simulation and an exhaustive search, which the judge now is.
 
 ## The loose scripts
 

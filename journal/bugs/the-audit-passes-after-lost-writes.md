@@ -30,4 +30,4 @@ On `6876a3c`, with seed 502, the audit now fails. It reports two writes that wer
 **Left.** The Go client does not say which voter answered it, so a ban applies to its calls only if it covers the whole group. Its answers are still checked for linearizability.
 Within a recovered group, the `recover` accounts for any lost write of that short run, even one that was saved after it.
 
-**Tests.** `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue`, `audit.TestALossIsExcusedOnlyInTheGroupThatWasRecoveredOrMetAKnownIssue`, `audit.TestRecoverIsAllowedWrongAliasesOnlyIfItAsksBesideAnOldVoter` and `audit.TestTheCheckerCatchesDoctoredHistories`.
+**Tests.** `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue`, `audit.TestALossIsExcusedOnlyInTheGroupThatWasRecoveredOrMetAKnownIssue`, `audit.TestRecoverIsAllowedWrongAliasesOnlyIfItAsksBesideAnOldVoter` and `audit.TestTheCheckerCatchesDoctoredHistories`. Since the audit was [merged into another checker](../one-outside-checker.md), `TestALossExcusesOnlyWhatItsPlanListed` and `TestTheJudgeCatchesDoctoredHistories` stand for those.

@@ -24,3 +24,5 @@ Its single calls (`link.call`) still repeat without one, since each of their man
 **Cost.** None to users, since nothing in the store or the client changed.
 
 **Test.** `TestTheAuditRepeatsNoWriteAfterItsWindow`. Without the fix it gives the same two messages about linearizability as the run did.
+
+**Obsolete.** The audit, and that test, went when it was [merged into another checker](../one-outside-checker.md). Its clients stop resending well inside the window.

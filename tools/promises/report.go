@@ -40,6 +40,9 @@ func report(paths []string, finished bool) int {
 			finished = false
 			details += fmt.Sprintf("    The search for an order gave up on %d keys.\n", v.undecided)
 		}
+		if !r.Complete && len(v.examples) > 0 {
+			details += fmt.Sprintf("    It ended at %.3fs with no whole reading back. Any call that was then in flight is missing, which can raise a false alarm.\n", r.Ended)
+		}
 		if missed := v.unreached(); len(missed) > 0 {
 			finished = false
 			details += fmt.Sprintf("    It never reached the promises %v.\n", missed)
