@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"example.com/muster/internal/store/keyspace"
 )
@@ -113,7 +112,7 @@ func (c *Client) reserveInWrite(w *write) {
 		if r.isLookup {
 			name = r.lookup.value
 		}
-		if r.lacksToken() && keyspace.HashSlot([]byte(name)) == keyspace.HashSlot([]byte(w.key)) && int64(clock()) >= c.tokensOnlyUntil.Load() {
+		if r.lacksToken() && keyspace.HashSlot([]byte(name)) == keyspace.HashSlot([]byte(w.key)) {
 			r.token = inWrite
 			if !r.isLookup {
 				c.guesses.remember(r.alias, r.key)
@@ -123,13 +122,10 @@ func (c *Client) reserveInWrite(w *write) {
 }
 
 // dropTokens makes a write reserve its aliases again, after a refusal. It reports whether that may be done without a pause.
-func (c *Client) dropTokens(w *write, refusal error) (atOnce bool) {
+func dropTokens(w *write, refusal error) (atOnce bool) {
 	for _, r := range w.aliases {
 		atOnce = atOnce || r.token == inWrite || r.token == carried
 		r.token, r.mayHaveHeir = "", !r.isLookup && errors.Is(refusal, errInherited)
-	}
-	if _, unknown := errors.AsType[unknownTicket](refusal); unknown && atOnce { // a voter of 939c3e24 takes the word for a token
-		c.tokensOnlyUntil.Store(int64(clock() + time.Minute))
 	}
 	return atOnce
 }

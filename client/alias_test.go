@@ -95,9 +95,6 @@ func TestAWriteReservesAgainIfAGroupDoesNotKnowItsToken(t *testing.T) {
 		t.Errorf("found %q", found.Key)
 	}
 
-	s = scripted(t, &script{command: "session.create", mishaps: []mishap{says("TRYAGAIN that token or receipt is of a key that this voter lacks")}})
-	must(s.Create(ctx, unique("session"), "owner", nil, client.Alias(unique("rekeyed"))))
-
 	// After an attempt that may have been applied, one with a new ID could apply the write twice.
 	s = scripted(t, &script{command: "session.create", mishaps: []mishap{lostReply, unknown}})
 	if _, err := s.Create(ctx, unique("session"), "owner", nil, client.Alias(unique("rekeyed"))); !errors.Is(err, client.ErrUnknown) {

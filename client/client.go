@@ -117,8 +117,6 @@ type Client struct {
 	admission admission
 	watched   atomic.Int64 // see watchTime
 	hadCalls  bool         // in the watchdog's last round
-	// tokensOnlyUntil is a reading of clock. See dropTokens.
-	tokensOnlyUntil atomic.Int64
 	// See spare.go. Only the watchdog uses lastTended.
 	searchDials *dialBudget
 	lastTended  int

@@ -152,8 +152,7 @@ func (e unknownTicket) Unwrap() []error { return []error{e.error, errRevoked} }
 
 func isUnknownTicket(reply error) bool {
 	text := reply.Error()
-	return strings.HasPrefix(text, "TRYAGAIN that token") || // from a voter of 939c3e24
-		strings.HasPrefix(text, "ERR that is not a token") || strings.HasPrefix(text, "ERR that is not a receipt")
+	return strings.HasPrefix(text, "ERR that is not a token") || strings.HasPrefix(text, "ERR that is not a receipt")
 }
 
 // refusal wraps an error reply that repeating the command would not cure.

@@ -181,7 +181,7 @@ func (s *sending) sendInLane(w *write, result *Written) {
 		result.Stamp = fieldsOf(reply, &err).stamp()
 		result.Err = err
 		if errors.Is(err, errRevoked) {
-			s.client.dropTokens(w, err)
+			dropTokens(w, err)
 			s.sendAlone(w, result)
 		}
 	})

@@ -73,7 +73,7 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 			defer stop()
 			inDoubt = true
 		}
-		atOnce := c.dropTokens(w, err)
+		atOnce := dropTokens(w, err)
 		if remembered && w.id != "" {
 			return nil, ErrAliasTaken
 		} else if remembered {

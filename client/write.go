@@ -187,7 +187,7 @@ func (c *Client) withAliases(ctx context.Context, id string, writes []*write, pe
 		}
 		atOnce := false
 		for _, w := range writes {
-			atOnce = c.dropTokens(w, err)
+			atOnce = dropTokens(w, err)
 		}
 		if atOnce {
 			continue

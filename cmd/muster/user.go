@@ -81,7 +81,7 @@ type priorityFlag struct {
 	MaxPriority priority.Class `placeholder:"emergency|existing|new" help:"The highest priority that its commands may have in an overload. A new user's is existing."`
 }
 
-// applyTo leaves the default out of the file, which voters of 939c3e24 can then read.
+// applyTo leaves the default out of the file.
 func (f priorityFlag) applyTo(u *users.User) {
 	u.MaxPriority = cmp.Or(f.MaxPriority, u.MaxPriority)
 	if u.MaxPriority == priority.Existing {

@@ -1,4 +1,4 @@
-# The last release's `restore` amid a move stops an upgraded fleet (open)
+# An old release's `restore` amid a move stopped an upgraded fleet
 
 **Found by** an independent tester of the operator's tools (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause.** Not proved. A move is now announced in its target's records, and the old command probably reads those hash slots as owned.
 
-**Fix.** None was tried. The changelog says to use the new command.
+**Fix.** Commands from before `edbca18c` [are no longer served](../one-release-back.md). Their orders to restore name no era, so every voter refuses them, and no group is closed.
 
-**Test.** A script of `TestOpenBugOfEachScript`.
+**Test.** `TestTheRestoreOfAnOlderReleaseIsRefused`.

@@ -14,4 +14,6 @@ Seven mutants of those rules went too. `TestAnUpgradeThatSkipsAReleaseStopsAtIts
 | `TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished` | The fleet is migrated, where it was upgraded in service |
 | the two tests of a witness without a pass | The pass is stripped from the founder's snapshot, where the voters offered level 5 |
 | `TestPodsRestartWhileAGrowHasYetToFormItsWitness` | The grow is no longer refused until the voters' levels have been checked |
+| `TestAWriteReservesAgainIfAGroupDoesNotKnowItsToken` | It lost the case of a reply that only `939c3e24` gave |
+| `TestStatusFailsUntilWitnessesThatShareHostsUnaskedGetTheirOwn` | The status must now fail after the parting too, until the password is rotated |
 | the Kubernetes test of an older fleet | It became a migration of `939c3e24`, and an upgrade from `edbca18c` with a rollback |

@@ -12,25 +12,18 @@ import (
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/store/session"
 )
 
 func TestOpenBugOfEachScript(t *testing.T) {
-	programs := t.TempDir()
-	muster := filepath.Join(programs, "muster")
+	muster := filepath.Join(t.TempDir(), "muster")
 	require.NoError(t, rig.Build(muster))
-	for _, release := range []string{"85a9e87a", session.FloorRelease} {
-		older, err := rig.BuildRelease(release)
-		require.NoError(t, err)
-		require.NoError(t, os.Symlink(older, muster+"-"+release))
-	}
 	scripts, err := filepath.Glob("testdata/*/*-*.py")
 	require.NoError(t, err)
 	for _, script := range scripts {
 		t.Run(strings.TrimSuffix(filepath.Base(script), ".py"), func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "python3", "-B", filepath.Join("test/openbugs", script))
-			command.Dir, command.Env = "../..", append(os.Environ(), "MUSTER="+muster, "RELEASES="+programs, "PYTHONDONTWRITEBYTECODE=1")
+			command.Dir, command.Env = "../..", append(os.Environ(), "MUSTER="+muster, "PYTHONDONTWRITEBYTECODE=1")
 			out, err := command.CombinedOutput()
 			if err != nil && command.ProcessState.ExitCode() != 1 {
 				t.Fatalf("it could not set up: %v\n%s", err, out)

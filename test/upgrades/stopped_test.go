@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -156,5 +157,24 @@ func TestMigrateAsksAboutDisksFromBeforeAnEnrolmentWhoseRecordsAreLost(t *testin
 		}
 		rollBack()
 		f.MustFail("Group 0 could lose any write after entry", "migrate")
+	})
+}
+
+func TestTheRestoreOfAnOlderReleaseIsRefused(t *testing.T) {
+	withFleetOf(t, rigtest.Release(t, "85a9e87a"), "--groups 2", func(f *older) {
+		f.boot()
+		backup := filepath.Join(f.Root, "backup")
+		f.MustRun("backup", "--to", backup)
+		f.save("later")
+		f.voters = slices.Concat(f.voters, slices.Concat(f.Witnesses...))
+		f.Binary = f.ours
+		f.cutPower()
+		f.expectUpgraded()
+
+		f.Binary = f.theirs
+		plan, _ := f.Run("restore", "--from", backup)
+		f.MustFail("restore with the muster that the voters run", "restore", "--from", backup, "--confirm", rig.PlanIn(plan), "--timeout", "10s")
+		f.Binary = f.ours
+		f.expectUpgraded()
 	})
 }

@@ -88,7 +88,7 @@ func (s *sweeper) dial(group int) (*redis.Client, error) {
 			}
 			err := conn.Do(ctx, "CLIENT", "SWEEPER", s.Proof(group)).Err()
 			if _, refused := errors.AsType[redis.Error](err); refused {
-				return nil // an older leader needs no proof, and a newer one will refuse the revocations
+				return nil // the checks need no proof, and it will refuse the revocations
 			}
 			return err
 		},

@@ -1,12 +1,11 @@
 """Shared by these scripts. Importing it restarts the script in network and mount namespaces of its own (as root).
-The binary comes from $MUSTER, earlier releases from $RELEASES, and the current directory is a checkout.
+The binary comes from $MUSTER, and the current directory is a checkout.
 A script exits 0 if the behaviour is right, 1 if it is wrong, and 2 if it could not set up."""
 import atexit, binascii, glob, http.client, json, os, re, shutil, signal, socket, subprocess, sys, tempfile, threading, time, tomllib, traceback
 
 if os.environ.get("RIG_INSIDE") != "1":
     os.execvpe("unshare", ["unshare", "-n", "-m", sys.executable, "-u", "-B"] + sys.argv, dict(os.environ, RIG_INSIDE="1"))
 MUSTER = os.path.abspath(os.environ["MUSTER"])
-RELEASES = os.path.abspath(os.environ.get("RELEASES", os.path.dirname(MUSTER)))
 CHECKOUT = os.getcwd()
 HERE = os.path.dirname(os.path.abspath(__file__))
 CONTROL = "--control" in sys.argv
