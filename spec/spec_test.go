@@ -39,6 +39,7 @@ var smallBounds = []check{
 	{"rollcall", "TERMS=3 UNSOUND=1"},
 	{"rollcall", "TERMS=4 UNSOUND=0"},
 	{"clocks", ""},
+	{"horizon", ""},
 }
 
 var largeBounds = []check{
@@ -75,6 +76,8 @@ var mutants = []mutant{
 	{"an outvoted clock counts once it is silent", check{"clocks", "NO_LIMIT"}, "never_early"},
 	{"a voter's own leap counts at once", check{"clocks", "OWN_LEAP_COUNTS"}, "never_early"},
 	{"doubt goes by the median of those that answer", check{"clocks", "DOUBT_BY_MEDIAN"}, "late_is_doubted"},
+	{"a birth is held before its reply has come", check{"horizon", "HELD_WHILE_UNPACKING"}, "applies_once"},
+	{"only the replies of a birth's own second are held", check{"horizon", "ONLY_THE_COHORTS_SECOND"}, "applies_once"},
 
 	// Not broken rules: these show that the stated limits are real ones.
 	{"three unsound slots", check{"rollcall", "UNSOUND=3 LOSS_ONLY"}, "no_saved_write_is_lost"},

@@ -16,6 +16,21 @@ var dateMutants = []mutant{
 	{"dates: two clocks of three leave no doubt", "TestTwoSlowClocksAmongThreePutTheDateInDoubt", []edit{
 		{"protocol/voter/clocks.go", "dates[min(len(dates), roster.Quorum)-1]", "dates[len(dates)/2]"},
 	}},
+	{"held births: the leader never tells the store the date", "TestClocksThatWereAheadForAWhileRefuseNoNewIDWhenThatTimeComes", []edit{
+		{"protocol/voter/logtime.go", "l.Sessions.NeedsReckoning(date) {", "false {"},
+	}},
+	{"held births: their replies are forgotten", "store/session.TestADatedIDAppliesOnceWhateverDatesTheStoreIsTold", []edit{
+		{"store/session/held.go", "s.held.replies.add(*r)", ""},
+	}},
+	{"held births: a parcel leaves them out", "store/session.TestADatedIDAppliesOnceWhateverDatesTheStoreIsTold", []edit{
+		{"store/session/parcel.go", "frozenAt = 0", "_ = frozenAt"},
+	}},
+	{"held births: they are held before their parcel's replies have come", "store/session.TestNoBirthIsHeldAheadOfTheRepliesOfItsParcel", []edit{
+		{"store/session/held.go", "p.phase == unpacking", "false"},
+	}},
+	{"held births: only the replies of their own second are kept", "store/session.TestNoBirthIsHeldAheadOfTheRepliesOfItsParcel", []edit{
+		{"store/session/held.go", "h.first = min(h.first, c.until)", "h.first, h.last = min(h.first, c.until), c.until"},
+	}},
 	{"dates: a clock that is at all fast says nothing", "TestDelayedAnswersAboutTheTimeLengthenNoExpiry", []edit{
 		after("protocol/voter/clocks.go", "off := (own - nearest).Abs()", "\nif own > r.latest { off = time.Hour }"),
 	}},

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/writeid"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -91,6 +92,8 @@ func (l *leader) helpDrain() {
 type dating struct {
 	pending bool
 	next    time.Duration // no date is logged before this, so timers that are close together share an entry
+	// nextReckoning is when the leader next looks for births that are ahead of the date.
+	nextReckoning time.Duration
 }
 
 // nextDate returns when a date is to be logged, or nextTurn if that is sooner, since the wall clock may be set meanwhile.
@@ -103,11 +106,27 @@ func (l *leader) nextDate() time.Duration {
 }
 
 func (l *leader) logDate() {
+	l.reckon()
 	if !l.clock.Reached(l.nextDate()) {
 		return
 	}
-	l.dating = dating{pending: true, next: l.clock.Now + session.ShortestPeriod}
-	r := NewRequest(session.DateOp(l.expiryDate()), func(*session.Result, *Refusal) { l.dating.pending = false })
+	l.dating.pending, l.dating.next = true, l.clock.Now+session.ShortestPeriod
+	l.logChore(session.DateOp(l.expiryDate()), func() { l.dating.pending = false })
+}
+
+// reckon tells the store the date, if clocks that were ahead have left it some births to hold or to release (session/held.go).
+func (l *leader) reckon() {
+	if l.clock.Now < l.dating.nextReckoning || !l.knowsDate() {
+		return
+	}
+	l.dating.nextReckoning = l.clock.Now + time.Second
+	if date := writeid.BirthAt(l.Date()); l.Sessions.NeedsReckoning(date) {
+		l.logChore(session.ReckonOp(date), func() {})
+	}
+}
+
+func (l *leader) logChore(op *session.Op, done func()) {
+	r := NewRequest(op, func(*session.Result, *Refusal) { done() })
 	r.Chore, r.deadline = true, l.clock.WaitForLeader()
 	l.queue.push(r)
 }

@@ -18,6 +18,7 @@
 //	replies.go, replyindex.go   remembered replies, which make a write exactly-once
 //	replyid.go, once.go         the hash by which one is found, and what it keeps of a result
 //	horizon.go                  the births of forgotten IDs, by which a late repeat is refused
+//	held.go                     the births that wrong clocks have left in the future
 //	alias.go                    secondary keys that are unique across groups
 //	lookup.go                   aliases by which one group lists the sessions that have a tag's value
 //	put.go, tags.go             writes with no fence or of part of a session; tags with several values

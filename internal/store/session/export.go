@@ -159,7 +159,7 @@ type Export struct {
 // Export is as cheap as [Store.View].
 func (s *Store) Export() *Export {
 	e := &Export{Counter: s.counter, Sessions: s.Len(), now: s.now, sessions: s.sessions.snapshot()}
-	e.DatesIDs, e.Births = s.horizon.kept, s.horizon.all()
+	e.DatesIDs, e.Births = s.horizon.kept, s.allBirths()
 	e.ofGroup = s.groupItems()
 	return e
 }

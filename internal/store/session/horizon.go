@@ -15,6 +15,7 @@ import (
 // A write whose ID is not remembered gets TooLate if it is behind the horizon. So it applies once, however long it was held up.
 //
 //   - A birth goes behind the horizon no later than its reply is forgotten.
+//   - Births that are ahead of the date are held back, and so are their replies (held.go).
 //   - A parcel brings its source's births.
 //   - A recovery or a restore that may lose writes puts every birth behind the horizon that those may have had.
 //
@@ -158,19 +159,11 @@ func (h *horizon) remembered() (births writeid.Spans) {
 	return births
 }
 
-// all returns the births of every ID that has been applied.
-func (h *horizon) all() writeid.Spans {
-	births := h.remembered()
-	for _, span := range h.behind {
-		births.Add(span)
-	}
-	return births
-}
-
 // forParcel has the same births in few cohorts, since the target remembers all replies until one time.
-func (h *horizon) forParcel() *horizon {
+// Those that are held go as remembered ones do, and the target holds them again.
+func (h *horizon) forParcel(held writeid.Spans) *horizon {
 	brief := &horizon{behind: h.behind}
-	for _, births := range h.remembered() {
+	for _, births := range slices.Concat(h.remembered(), held) {
 		brief.cohorts = append(brief.cohorts, cohort{1, births})
 	}
 	return brief

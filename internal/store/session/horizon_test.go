@@ -26,6 +26,11 @@ func bornAt(birth writeid.Birth, name any) *Op {
 
 // Clients' clocks are wrong by up to a year, and any attempt may come again at any later time.
 func TestADatedIDAppliesOnceThroughAnyDelaysMovesSnapshotsAndLosses(t *testing.T) {
+	repeatAtRandom(t, func(*Store, writeid.Birth) {})
+}
+
+// repeatAtRandom calls meddle before each step, and between those of a move.
+func repeatAtRandom(t *testing.T, meddle func(s *Store, now writeid.Birth)) {
 	outcomes := map[string]int{}
 	for seed := range uint64(60) {
 		rng := rand.New(rand.NewPCG(seed, 0))
@@ -33,6 +38,7 @@ func TestADatedIDAppliesOnceThroughAnyDelaysMovesSnapshotsAndLosses(t *testing.T
 		var sent []*Op
 		applied, earlier := map[*Op]bool{}, reload(t, stores[owner])
 		for step := range 300 {
+			meddle(stores[owner], now)
 			switch s, n := stores[owner], rng.IntN(100); {
 			case n < 30 || len(sent) == 0:
 				wrongBy := [...]time.Duration{time.Second, time.Minute, time.Hour, 9000 * time.Hour}[rng.IntN(1+int(seed%4))]
@@ -63,7 +69,10 @@ func TestADatedIDAppliesOnceThroughAnyDelaysMovesSnapshotsAndLosses(t *testing.T
 				m.Source, m.Target = owner, 1-owner
 				m.HashSlots = []keyspace.Range{{Last: m.HashSlots[0].Last, Group: m.Target, Epoch: epoch}}
 				do(s, *MoveOp(Freeze, m))
-				deliver(t, m, &stores[m.Source], &stores[m.Target], func(s **Store) { (*s).Advance((*s).Now() + 20*time.Second) })
+				deliver(t, m, &stores[m.Source], &stores[m.Target], func(s **Store) {
+					meddle(*s, now)
+					(*s).Advance((*s).Now() + 20*time.Second)
+				})
 				owner, earlier = m.Target, reload(t, stores[m.Target])
 			default:
 				stores[owner] = reload(t, earlier)

@@ -95,6 +95,7 @@ func init() {
 		ReadRecords:   {perform: (*Store).useRecords},
 
 		DateIDs:      {perform: (*Store).dateIDs, level: DatedIDsLevel},
+		Reckon:       {perform: (*Store).reckon, level: HeldBirthsLevel},
 		RaiseHorizon: {perform: (*Store).raiseHorizon, level: DatedIDsLevel},
 
 		Get:              {perform: (*Store).getSession, subject: oneKey, weight: byHeirs},

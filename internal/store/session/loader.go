@@ -115,6 +115,13 @@ func (l *Loader) item(d *decoder) error {
 		l.last = itemEvent
 		l.items++
 		return l.horizon(d)
+	case item == itemHeldBirths && l.last == itemEvent && s.level >= HeldBirthsLevel && len(s.held.births) == 0:
+		l.items++
+		l.heldBirths(d)
+		return nil
+	case item == itemHeldReply && l.last == itemEvent && len(s.held.births) > 0:
+		l.items++
+		return s.held.replies.load(d.reply())
 	case isEventItem(item) && l.items > 0 && l.last <= itemEvent:
 		l.last = itemEvent
 		l.items++
@@ -138,7 +145,7 @@ func (l *Loader) item(d *decoder) error {
 	case itemReservation:
 		return l.record(&s.reservations, d.Number(), d.Bytes())
 	case itemReply:
-		return l.reply(d.reply())
+		return s.replies.load(d.reply())
 	case itemEnd:
 		return l.end(d.Number())
 	default:
@@ -201,11 +208,11 @@ func (l *Loader) record(t *table, p uint64, encoded []byte) error {
 	return nil
 }
 
-func (l *Loader) reply(r reply) error {
+func (rs *replies) load(r reply) error {
 	if r.status() >= endOfStatuses {
 		return fmt.Errorf("status %d is unknown", r.status())
 	}
-	l.store.replies.push(r) // the index is made at the end
+	rs.push(r) // the index is made at the end
 	return nil
 }
 
@@ -219,5 +226,6 @@ func (l *Loader) end(items uint64) error {
 		}
 	}
 	l.store.replies.index()
+	l.store.held.replies.index()
 	return nil
 }

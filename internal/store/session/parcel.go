@@ -118,6 +118,7 @@ func (s *Store) forgetReplies(now time.Duration, limit int) {
 			}
 		}
 	}
+	s.holdForgotten(now, limit)
 	s.replies.forget(now, limit)
 }
 
@@ -142,6 +143,7 @@ type Shipment struct {
 	head    [][]byte
 	records [][]byte
 	replies replyQueue
+	held    held
 	since   time.Duration
 }
 
@@ -161,7 +163,7 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 		front.add(r.appendTo(binfmt.AppendNumbers(nil, itemRecovery)))
 	}
 	if s.horizon.kept {
-		front.add(s.horizon.forParcel().appendTo(nil))
+		front.add(s.horizon.forParcel(s.held.births).appendTo(nil))
 	}
 	var untold []string
 	emptied := len(s.moves.ownership.Map.RangesOf(m.Source)) == 0
@@ -186,7 +188,7 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 			front.add(run.appendTo(nil))
 		}
 	}
-	return &Shipment{move: p.move, head: front.pieces, records: slices.Clone(p.pieces), replies: s.replies.clone(), since: p.since}
+	return &Shipment{move: p.move, head: front.pieces, records: slices.Clone(p.pieces), replies: s.replies.clone(), held: s.held.clone(), since: p.since}
 }
 
 // Pieces returns the shipment's pieces, and a hash that names them. It reads every
@@ -194,10 +196,16 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 func (sh *Shipment) Pieces() (pieces [][]byte, name []byte) {
 	var replies parcel
 	var item []byte
-	for i := range sh.replies.len {
-		if r := sh.replies.at(i); takes(&sh.move, sh.since, r) {
-			item = appendReply(append(item[:0], itemReply), r)
-			replies.add(item)
+	for _, queue := range []*replyQueue{&sh.held.replies.replyQueue, &sh.replies} {
+		for i := range queue.len {
+			r, frozenAt := queue.at(i), sh.since
+			if queue != &sh.replies || sh.held.keeps(r) {
+				frozenAt = 0 // so that it goes though its time is over
+			}
+			if takes(&sh.move, frozenAt, r) {
+				item = appendReply(append(item[:0], itemReply), r)
+				replies.add(item)
+			}
 		}
 	}
 	pieces = slices.Concat(sh.head, sh.records, replies.pieces)

@@ -87,6 +87,9 @@ func legacyReplyID(op *Op) replyID {
 // remembered returns the reply to an earlier write with the same key and ID, or nil.
 func (s *Store) remembered(next *decodedOp) *reply {
 	r := s.replies.recall(next.id, s.now)
+	if r == nil {
+		r = s.heldReply(next)
+	}
 	if r == nil && s.hasFenceID(&next.op) { // this very write may have been applied below that level
 		if old := s.replies.recall(secureReplyID(&next.op), s.now); old != nil && old.arguments&^statusMask == s.argumentsOf(next, false) {
 			return old

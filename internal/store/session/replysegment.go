@@ -53,7 +53,7 @@ func (l *Loader) replySegment(d *decoder) error {
 		return fmt.Errorf("reply %d comes where reply %d should", first, rs.end())
 	}
 	for ; count > 0 && !d.Failed(); count-- {
-		if err := l.reply(d.reply()); err != nil {
+		if err := rs.load(d.reply()); err != nil {
 			return err
 		}
 	}

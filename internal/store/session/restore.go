@@ -39,7 +39,7 @@ func (s *Store) Emptied(restoreID string) *Store {
 		lost = lost.with(false, s.consumersMarks())
 	}
 	return &Store{counter: s.counter, lostConsumers: lost, restoreNumber: s.RestoreNumber(), restoration: Restoration{ID: restoreID, Closed: true},
-		horizon:      horizon{kept: s.horizon.kept, behind: s.horizon.all(), applied: s.horizon.applied},
+		horizon:      horizon{kept: s.horizon.kept, behind: s.allBirths(), applied: s.horizon.applied},
 		reservations: newReservations(), level: max(s.level, LoadOp(restoreID, 0, nil).Level())}
 }
 

@@ -26,7 +26,8 @@ func (s *Store) Memory() int64 {
 	deadlines := int64(len(s.deadlines.entries)+s.timers.len()) * deadlineBytes
 	absences := int64(len(s.absences.ring)) * absenceBytes
 	adopted := int64(max(len(s.feed.consumers)-MaxConsumers, 0)) * consumerBytes // only moves bring so many
-	return adopted + s.fenced.bytes + s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.moves.parcelBytes() + s.ReplyMemory()
+	return adopted + s.fenced.bytes + s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.moves.parcelBytes() +
+		s.ReplyMemory() + int64(s.held.replies.len)*replyMemoryBytes
 }
 
 // ReplyMemory returns the part of Memory that is remembered replies.
@@ -34,7 +35,7 @@ func (s *Store) ReplyMemory() int64 { return int64(s.replies.len) * replyMemoryB
 
 // Bytes returns roughly the size of a snapshot.
 func (s *Store) Bytes() int64 {
-	return s.sessions.bytes + s.reservations.bytes + s.feed.bytes + s.selective.bytes() + s.moves.parcelBytes() + s.ReplyBytes()
+	return s.sessions.bytes + s.reservations.bytes + s.feed.bytes + s.selective.bytes() + s.moves.parcelBytes() + s.ReplyBytes() + int64(s.held.replies.len)*replyBytes
 }
 
 // ReplyBytes returns the part of Bytes that is remembered replies.

@@ -36,6 +36,7 @@ type Store struct {
 	deadlines deadlines // has an entry for each session that expires, and no others
 	timers    timers
 	replies   replies
+	held      held
 	horizon   horizon
 
 	reservations table

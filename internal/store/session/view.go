@@ -28,6 +28,7 @@ import (
 //	recovery       group, twice the era plus one if it is repaired, ID, ServedIn, Index; see recoveries.go
 //	records        one item of a witness's table
 //	horizon        see horizon.go; left out if the store keeps none
+//	held births    see held.go; left out if there are none. The held replies come before the tenures
 //	serial, selection, fenced owner and, after the pieces, selected event: see eventitems.go
 //	tenure         see tenure.go
 //	piece          which parcel, bytes
@@ -64,6 +65,8 @@ const (
 	itemRepairedEra       = 27
 	itemHorizon           = 28
 	itemRestoreNumber     = 29
+	itemHeldBirths        = 30
+	itemHeldReply         = 31
 	itemRecords           = 40
 	itemUntoldConsumer    = 41 // only in parcels
 	itemLostConsumers     = 42
@@ -90,6 +93,7 @@ type View struct {
 	selected               savedEvents
 	sessions, reservations *tableSnapshot
 	replies                replyQueue
+	held                   replyQueue
 }
 
 // View takes a snapshot of the store. That copies only one pointer for every hundred or so
@@ -154,6 +158,9 @@ func (s *Store) View() *View {
 	if s.horizon.kept {
 		head, items = s.horizon.appendTo(cut(head)), items+1
 	}
+	if len(s.held.births) > 0 {
+		head, items = s.held.appendTo(cut(head)), items+1
+	}
 	for _, item := range s.eventsHead() {
 		head, items = append(cut(head), item...), items+1
 	}
@@ -163,7 +170,7 @@ func (s *Store) View() *View {
 		events:   slices.Clone(s.feed.events),
 		selected: s.selective.save(),
 		sessions: s.sessions.snapshot(), reservations: s.reservations.snapshot(),
-		replies: s.replies.clone(),
+		replies: s.replies.clone(), held: s.held.replies.clone(),
 	}
 }
 
@@ -191,6 +198,11 @@ func (v *View) Next(buf []byte) []byte {
 }
 
 func (v *View) appendItem(buf []byte) []byte {
+	if v.held.len > 0 {
+		buf = appendReply(append(buf, itemHeldReply), v.held.at(0))
+		v.held.pop()
+		return buf
+	}
 	if len(v.tenures) > 0 {
 		buf = v.tenures[0].appendTo(buf)
 		v.tenures = v.tenures[1:]
@@ -232,6 +244,6 @@ func (v *View) Close() {
 		v.closed = true
 		v.sessions.release()
 		v.reservations.release()
-		v.pieces, v.events, v.selected, v.replies = nil, nil, savedEvents{}, replyQueue{}
+		v.pieces, v.events, v.selected, v.replies, v.held = nil, nil, savedEvents{}, replyQueue{}, replyQueue{}
 	}
 }
