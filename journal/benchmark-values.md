@@ -34,3 +34,27 @@ Since no state is kept, a field that a write does not renew has its key's usual 
 Times and counters are random within a range, and do not rise, which is harder too. A key that is created again has its old identities.
 
 A larger value has further sessions, rules and subscriptions, of which a write changes one. With `--varied-sizes`, each key has its own size, from a log-normal distribution whose σ is 1. Around a median of 2 KiB the mean is 3.4.
+
+## A second reading
+
+A model that did not write the values compared them with Open5GS's `smf_sess_t`, free5GC's `SMContext`, SD-Core's `AmfUe` and stored SM context, and OAI's `pdu_session_context`. **They are fit for tuning, and stay as they are.**
+It read structures, and had no running core's values, so how often fields change is still a guess.
+
+| what is left of 1,000 values | the default size | `--varied-sizes` (mean 3.5 KiB) |
+|---|---|---|
+| gzip: each alone; 50 sessions together | 64%; 30% | 39%; 23% |
+| `zstd -1` (100 values alone) | 68%; 25% | 39%; 20% |
+| `zstd --fast=1`, which does not code literals | 96%; 43% | 55%; 32% |
+| deflate, given the key's previous value | 13% | 5% |
+
+- **Packing is not flattered.** The identities, location, slice, tunnels and rates are the ones that those cores keep. The real SM contexts hold no NAS keys at all, and add much that every session repeats: whole profiles of other functions, URIs and default rules. Their SEIDs and TEIDs mostly come from counters, where ours are random.
+- **Left out on the hard side:** SD-Core's `AmfUe` has three more keys of 32 bytes, a SUCI and the radio capabilities. It also has several times as many fields, so its random share is probably no larger.
+- **An update changes 10.6 of 37 fields,** or 140 bytes, and the length in 89% of writes. That is no kinder than a real one, in which one function changes only its own part.
+
+Three gains would be unearned, so do not tune for them:
+
+1. **Differences from an old base.** Changes do not add up here: a value differs from one of hours before by 12.5%, just as from the last. A real one drifts. Measure only differences from the previous version.
+2. **Differences of large values.** Only four parts change, whatever the size, and no part comes, goes or moves. The 5% is a best case.
+3. **A fixed dictionary, or a parser for this shape.** Every value has the same fields in the same order. Whatever packs them must learn from the data.
+
+A core that encrypts its contexts, or writes a binary form, gains little or nothing. The rows with noise stand for it, and must not get slower.
