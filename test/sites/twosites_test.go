@@ -126,3 +126,47 @@ func (s *scene) wantNoLossListed(printed string) {
 		s.t.Errorf("there is no plan, or one lists a loss:\n%s", printed)
 	}
 }
+
+func TestTwoZonesAreLedPastOldDisksInBothFarSlots(t *testing.T) {
+	play(t, 1, twoZones, func(s *scene) {
+		var restores []func()
+		s.PowerOff(s.In("west")...)
+		for _, addr := range s.Config.Voters[0] {
+			if host := s.Config.HostAt(addr); host.Zone == "west" {
+				restores = append(restores, s.snapshot(filepath.Join(s.Dir(host.Name), "data")))
+			}
+		}
+		s.PowerOn(s.In("west")...)
+		s.doWhatStatusNames()
+		s.PowerOff(s.Outside()...)
+		for _, restore := range restores {
+			restore()
+		}
+		s.PowerOn(s.Outside()...)
+		s.AwaitStatus("no voter in its second zone stores its writes", "is not on its latest disk")
+		s.doWhatStatusNames()
+	})
+}
+
+var namedReplace = regexp.MustCompile(`muster replace --dir \S+ (.*)`)
+
+// doWhatStatusNames runs each replace that it names, until the fleet passes every check.
+func (s *scene) doWhatStatusNames() {
+	s.t.Helper()
+	s.Await("the fleet is whole", func() error {
+		out, err := s.Run("status", "--wait", "1s")
+		if named := namedReplace.FindStringSubmatch(out); named != nil {
+			s.MustRun("replace", strings.Fields(named[1])...)
+		}
+		return err
+	})
+}
+
+func TestTheFirstOfTwoZonesIsFencedWhileItRunsAndReturns(t *testing.T) {
+	play(t, 2, twoZones, func(s *scene) {
+		s.must(s.Network.Unplug(s.In("east")...))
+		s.wantNoLossListed(s.doWithout("east"))
+		s.must(s.Network.Plug(s.In("east")...))
+		s.bringBack("east")
+	})
+}

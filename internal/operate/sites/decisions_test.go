@@ -341,3 +341,12 @@ func TestEveryGroupAndWitnessGetsStandInsWhenOneOfTwoZonesIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupThatHasLostAFarVoterGetsAnother(t *testing.T) {
+	l := inTwoZones(t).darken("w0", false).lose("w0")
+	for _, g := range l.Groups {
+		if far := g.count(func(s Slot) bool { return l.refuge(s).Zone == "west" }); far < 2 {
+			t.Errorf("%v is left with %d voters in the west", g, far)
+		}
+	}
+}

@@ -67,7 +67,9 @@ func (l *Layout) StandIns() (planned []StandIn) {
 		needsAll := witness.Is(g.Number) && g.Condition < Electing
 		for slot, s := range g.Slots {
 			kept := p.kept[g.Number]
-			if l.refuge(s).exists() || l.isBeyondHelp(g) || canSpareAnyOne(kept) && !needsAll {
+			// Or the group could not spare the place of its other far voter.
+			isFar := !witness.Is(g.Number) && l.Crossing.Exists() && s.Home.Zone == l.Crossing.Second && !l.hasLostOneOfTwo()
+			if l.refuge(s).exists() || l.isBeyondHelp(g) || canSpareAnyOne(kept) && !needsAll && !isFar {
 				continue
 			}
 			if place, found := p.choose(g, s.Home.Zone); found {
