@@ -34,12 +34,13 @@ With it, no plan of 100 lists a loss, whether the east is destroyed or only cut 
   Seeds 423 and 609 of `TestRandomInTwoSites` showed that it did not list a disk that cannot show its own age, since that refusal is provisional.
 - **One eastern host that loses its way to the west would have stopped the group for good.** Its followers' notes could not prove to it that they get receipts, since their bases wait for its word too. It now asks whether they hear a far voter, and yields.
 - **A fixed wait would fail for ever on slow western disks,** for a write too large for a tail. The wait grows with the far voters' last lag, but by a bounded factor each time, since an outage says little of the disks.
-- **`site lose` gave no stand-in to a group with two slots left,** and no other command can give a host a slot's certificate. So there was no way out of either zone's loss.
+- **`site lose` gave no stand-in to a group with two slots left,** and no other command can give a host a slot's certificate. So there was no way out of either zone's loss. It also gave none to a group with four voters, though one of those was its last far voter.
 - Seed 312 of `TestRandomInTwoSites` ends with two superseded copies of an absent slot that say `waiting`, though the leader sends them refusals and the group serves. It does the same with the rule turned off as the faults end. The cause has not been found.
 
 ## The cost
 - The loss of either zone stops every group until an operator acts. [No design avoids that](../docs/limits.md#two-zones).
-- A write waits for one round trip between the zones. One that does not fit in a tail of 64 KiB waits for two: the far voter's, and then the note's. This has not been timed.
+- A write waits for one round trip between the zones. One that does not fit in a tail of 64 KiB waits for two: the far voter's, and then the note's.
+  In one run on six hosts of a shared machine, with 200 writes in turn to each of two groups, the median for 1 KB rose from 2.5 ms to 12.9 with a round trip of 10 ms. For 100 KB it rose from 5.7 to 28.4. Both leaders had moved to the east by then.
 - A leader sends each round to all four followers at once, and not to two. An eastern host has half as many data voters again as a western one, if the zones are of one size.
 - After the west's loss the witnesses have no records, so the plan cannot show that nothing is lost, and clients see a recovery that may have lost writes.
-- A fleet in one zone or in three pays a few tests of a nil or a zero in each turn, and sends the same bytes.
+- A fleet in one zone or in three pays a few tests of a nil or a zero in each turn, and sends the same bytes: 60 seeds of `make traces` ran exactly as before.
