@@ -38,6 +38,13 @@ func (p *Process) isFar() func(roster.Process) bool {
 	return nil
 }
 
+// sawStored goes by the message's sender, since the process may have given that incarnation up in the same turn.
+func (r *referee) sawStored(by roster.Incarnation, term, index uint64) {
+	if at := (termOfEra{by.Era, term}); by.Slot >= easternSlots {
+		r.storedWest[at] = max(r.storedWest[at], index)
+	}
+}
+
 // checkFarBase requires that a western voter has synced a note's base. A follower says so, and a leader's disk shows it.
 func (r *referee) checkFarBase(p *Process, base witness.Position) {
 	if !r.world.TwoSites || r.westWasLost {
