@@ -21,4 +21,4 @@ So do the old marks, `unmarked_writes` as evidence, and every comparison in `sto
 
 **Cost.** A fleet of `85a9e87a` or `939c3e24` stops once, or passes through `edbca18c`. The simulator can no longer make a log below level 6, so only tests of real releases cover those.
 
-**Tests.** `TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing`, `TestWhatEachReleaseHasStoredOpensWhole`, `TestMixedBuildsServeUnderLoad`, and [those that changed](changed-tests/no-voter-below-level-6.md).
+**Tests.** `TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing`, `TestWhatEachReleaseHasStoredOpensWhole`, `TestMixedBuildsServeUnderLoad`, `TestAGroupThatIsRecoveredFromEmptyDisksHasItsFleetsLevel`, and [those that changed](changed-tests/no-voter-below-level-6.md).

@@ -25,6 +25,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 var must = require.NoError
@@ -221,4 +222,16 @@ func (f *older) freeze(r keyspace.Range) {
 		err := admin.NewClient(f.Config).PostOrder(f.t.Context(), f.Patience, 0, f.Leader(f.group(0)...).Addr(), adminapi.MovePath, move, &progress)
 		return cmp.Or(err, rig.Says(string(progress.Stage), "frozen"))
 	})
+}
+
+// loseRecords empties three disks of each witness, and recovers it.
+func (f *older) loseRecords() {
+	for w, voters := range f.Witnesses {
+		rig.Kill(voters...)
+		for _, p := range voters[:3] {
+			must(f.t, os.RemoveAll(p.Data))
+		}
+		rig.RestartAll(voters)
+		f.Await("the witness is recovered", func() error { return f.Recover(witness.Group(w)) })
+	}
 }

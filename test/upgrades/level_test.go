@@ -5,6 +5,7 @@ package upgrades
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
@@ -93,4 +94,19 @@ func TestAParcelOfTheLastReleaseReachesAnUpgradedGroup(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGroupThatIsRecoveredFromEmptyDisksHasItsFleetsLevel(t *testing.T) {
+	withFleetOf(t, rigtest.Binary(t), "--groups 2", func(f *older) {
+		f.boot()
+		rig.Kill(f.group(1)...)
+		f.loseRecords() // which would show the level too
+		for _, p := range f.group(1) {
+			must(t, os.RemoveAll(p.Data))
+		}
+		rig.RestartAll(f.group(1))
+		f.Await("the group is recovered", func() error { return f.Recover(1) })
+		f.AwaitReady(f.voters...)
+		must(t, rig.Says(f.MustRun("upgrade", "--finish", "--dry-run"), "nothing to finish"))
+	})
 }

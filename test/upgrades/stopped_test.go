@@ -5,7 +5,6 @@ package upgrades
 import (
 	"bytes"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -15,7 +14,6 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/keyspace"
-	"example.com/muster/internal/store/witness"
 )
 
 func TestUpOpensAFleetThatHasGrownAndShrunkAndWhosePortsAreHemmedIn(t *testing.T) {
@@ -147,14 +145,7 @@ func TestMigrateAsksAboutDisksFromBeforeAnEnrolmentWhoseRecordsAreLost(t *testin
 		f.save("lost")
 
 		rig.Kill(f.voters...)
-		for w, voters := range f.Witnesses {
-			rig.Kill(voters...)
-			for _, p := range voters[:3] {
-				require.NoError(t, os.RemoveAll(p.Data))
-			}
-			rig.RestartAll(voters)
-			f.Await("the witness is recovered", func() error { return f.Recover(witness.Group(w)) })
-		}
+		f.loseRecords()
 		rollBack()
 		f.MustFail("Group 0 could lose any write after entry", "migrate")
 	})
