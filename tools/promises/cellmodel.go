@@ -62,7 +62,7 @@ func (f family) step(o *Op) (family, bool) {
 		for _, words := range o.Commands {
 			var got any = anything
 			if failed && len(o.Commands) > 1 && !isReadCommand(words) {
-				got, failed = first, false
+				got, failed = asReplyTo(words, first), false
 			}
 			if !f.apply(words, got) {
 				return f, false
@@ -87,6 +87,17 @@ func earlierFailure(r any) (failure, bool) {
 	f, _ := r.(failure)
 	first, _, found := strings.Cut(string(f), " (an earlier attempt with this ID wrote nothing")
 	return failure(first), found
+}
+
+// asReplyTo gives such an error the form that the command's own reply has, since a condition of SET fails with no error.
+func asReplyTo(words []string, failed failure) any {
+	switch option := words[len(words)-1]; {
+	case words[0] == "SETNX" && word(failed) == "EXISTS":
+		return int64(0)
+	case words[0] == "SET" && (option == "NX" && word(failed) == "EXISTS" || option == "XX" && word(failed) == "NOTFOUND"):
+		return nil
+	}
+	return failed
 }
 
 func (c *cell) remove() { *c = cell{lastVersion: c.lastVersion, lastFence: c.lastFence} }
@@ -470,9 +481,10 @@ func (v *verdict) judgeRepeats() {
 			right = same(r.Commands[0], again, first)
 		case slices.ContainsFunc(r.Commands, isReadCommand):
 			promises = p(238)
-			right = unseen(again) || wroteNothing && (reflect.DeepEqual(again, first) || slices.ContainsFunc(items(first), func(x any) bool {
-				return x == any(failed) || x == nil && (word(failed) == "NOTFOUND" || word(failed) == "EXISTS")
-			}))
+			right = unseen(again) || wroteNothing && reflect.DeepEqual(again, first)
+			for i, words := range r.Commands {
+				right = right || wroteNothing && !isReadCommand(words) && reflect.DeepEqual(item(first, i), asReplyTo(words, failed))
+			}
 		default:
 			promises = p(238)
 			for i, words := range r.Commands {

@@ -50,28 +50,31 @@ var clocksWereWrong atomic.Bool
 // A fakeClock has offsets in seconds. Its wall clock stands at Fixed, unless that is 0.
 type fakeClock struct{ Wall, Monotonic, Fixed int64 }
 
+// skew puts some wall clocks off by so many seconds for a while, or with 0 stops them.
+func skew(vs []*voter, by int64) {
+	holding(fmt.Sprint("put wall clocks off by ", by, " s"), vs, func() {
+		set := func(wall, fixed int64) {
+			inEach(vs, func(v *voter) {
+				defer freeze(v)()
+				v.clock.Wall, v.clock.Fixed = wall, fixed
+				v.setClock()
+			})
+		}
+		sleep(0.3)
+		clocksWereWrong.Store(true)
+		from := now()
+		set(by, time.Now().Unix()*oneIf(by == 0))
+		sleep(w.between(2, 8))
+		set(0, 0)
+		for _, v := range those(vs, func(v *voter) bool { return !v.witness }) {
+			add(&rec.Skews, Skew{from, now(), v.group, v.slot})
+		}
+	})
+}
+
 var clockFaults = []overlap{
 	func() {
-		vs := someOf(anyGroup(), 1, draw(1, 2, 5))
-		by := draw[int64](-400*86400, -7200, -300, -8, 0, 8, 300, 7200, 4000*86400)
-		holding(fmt.Sprint("set wall clocks off by ", by, " s, or with 0 stop them"), vs, func() {
-			set := func(wall, fixed int64) {
-				inEach(vs, func(v *voter) {
-					defer freeze(v)()
-					v.clock.Wall, v.clock.Fixed = wall, fixed
-					v.setClock()
-				})
-			}
-			sleep(0.3)
-			clocksWereWrong.Store(true)
-			from := now()
-			set(by, time.Now().Unix()*oneIf(by == 0))
-			sleep(w.between(2, 8))
-			set(0, 0)
-			for _, v := range those(vs, func(v *voter) bool { return !v.witness }) {
-				add(&rec.Skews, Skew{from, now(), v.group, v.slot})
-			}
-		})
+		skew(someOf(anyGroup(), 1, draw(1, 2, 5)), draw[int64](-400*86400, -7200, -300, -8, 0, 8, 300, 7200, 4000*86400))
 	},
 	func() {
 		vs := someOf(anyGroup(), 1, draw(1, 5))

@@ -3,24 +3,25 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 )
 
-// deadlineOf returns the soonest that a session of some version may expire, or 0 for never. A write in doubt leaves that unknown.
-func deadlineOf(writes []*Op, version int64) (due float64, known bool) {
+// deadlineOf returns the soonest that a session of some version may expire, by its last saved TTL or by any that is in doubt.
+func deadlineOf(writes []*Op, version int64) float64 {
 	var latest int64
+	saved, inDoubt := math.Inf(1), math.Inf(1)
 	for _, o := range writes {
-		sets := o.Verb == "create" || o.TTL != 0
-		if sets && o.Outcome == "unknown" {
-			return 0, false
-		}
-		if sets && o.Outcome == "ok" && latest < o.GotVersion && o.GotVersion <= version {
-			latest, due = o.GotVersion, map[bool]float64{true: o.From + float64(o.TTL)/1000}[o.TTL > 0]
+		due := map[bool]float64{true: o.From + float64(o.TTL)/1000, false: math.Inf(1)}[o.TTL > 0]
+		if o.Outcome == "unknown" {
+			inDoubt = min(inDoubt, due)
+		} else if (o.Verb == "create" || o.TTL != 0) && latest < o.GotVersion && o.GotVersion <= version {
+			latest, saved = o.GotVersion, due
 		}
 	}
-	return due, true
+	return min(saved, inDoubt)
 }
 
 // judgeExpiry checks a session that one client created with a TTL, perhaps wrote again, and then left alone.
@@ -55,8 +56,8 @@ func (v *verdict) judgeExpiryFeeds(writes map[string][]*Op, feed map[string][]Ev
 	for _, o := range v.Ops {
 		if o.Model == "event" && followed(o.Key) {
 			told[expiry{o.Via, o.Key, o.GotValue, o.GotVersion}] = true
-			due, known := deadlineOf(writes[o.Key], o.GotVersion)
-			v.rule(p(49), !known || o.To >= due, "early: %v was due at %.3fs", &o, due)
+			due := deadlineOf(writes[o.Key], o.GotVersion)
+			v.rule(p(49), o.To >= due || !v.Complete, "early: %v was due at %.3fs", &o, due)
 		}
 	}
 	for _, events := range feed {

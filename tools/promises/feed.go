@@ -212,8 +212,8 @@ func (v *verdict) judgeEvents(via string, writes []*Op, events []Event) {
 		case "deleted":
 			deletions++
 		case "expired":
-			due, known := deadlineOf(writes, e.Version)
-			v.rule(p(49), !known || due > 0 && e.At >= due, "early: %+v was due at %.3fs, or with 0 never", e, due)
+			due := deadlineOf(writes, e.Version)
+			v.rule(p(49), e.At >= due || !v.Complete, "early: %+v was due at %.3fs", e, due)
 		default:
 			byVersion[e.Version] = e
 		}

@@ -82,7 +82,11 @@ func wideScenarios() []scenario {
 		storms(scenario{name: "overlaps-resizes", groups: 2, moving: true, stakes: p(102)}, func(seconds float64) { rage(seconds, plainOverlaps, nil, resizer.next) }),
 		storms(scenario{name: "overlaps-disks", stakes: p(9, 12, 19)}, func(seconds float64) { rage(seconds, withPowerCuts, diskOverlaps, noChore) }),
 		storms(scenario{name: "overlaps-disks-moves", moving: true, stakes: p(9, 12, 19, 102)}, func(seconds float64) { rage(seconds, withPowerCuts, diskOverlaps, keepMoving) }),
-		storms(scenario{name: "overlaps-clocks", pristine: true, moving: true, stakes: p(236)}, func(seconds float64) { rage(seconds, withPowerCuts, clockFaults, keepMoving) }),
+		storms(scenario{name: "overlaps-clocks", pristine: true, moving: true, stakes: p(236)}, func(seconds float64) {
+			skew(w.victims(0, true)[:coveredClocks], 7200) // every run meets both sides of the promise's limit
+			skew(w.seats[1], 7200)
+			rage(seconds, withPowerCuts, clockFaults, keepMoving)
+		}),
 		storms(scenario{name: "overlaps-ext4", ext4: true, moving: true, stakes: p(12, 33, 175)}, func(seconds float64) {
 			rage(seconds, slices.Concat(withPowerCuts, []overlap{powerCut, powerCut}), slices.Concat(sickDisks, sickDisks, diskOverlaps), keepMoving)
 		}),
