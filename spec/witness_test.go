@@ -24,6 +24,7 @@ var smallWitnessBounds = []check{
 	{"rivals", "LOST"},
 	{"ownership", "MOVES=1 DISASTERS=3 REDO"},
 	{"stale", ""},
+	{"sharing", ""},
 	{"bequest", "STOPS_FIRST"},
 }
 
@@ -95,6 +96,10 @@ var witnessMutants = []mutant{
 	{"a founder does without its salvage", check{"salvage", "FOUNDED_WITHOUT_PIECES"}, "kept_or_given_up"},
 	{"a copy is set aside before it is taken", check{"salvage", "HOLDER_FIRST"}, "kept_or_given_up"},
 	{"a hash slot starts empty unasked", check{"salvage", "EMPTY_UNASKED"}, "kept_or_given_up"},
+
+	{"two final notices excuse a split", check{"sharing", "NOTICES=2"}, "no_saved_write_is_lost"},
+	{"an earlier voter's notice is final", check{"sharing", "ANY_INCARNATION"}, "no_saved_write_is_lost"},
+	{"a notice on a swapped disk is final", check{"sharing", "ANY_NOTICE"}, "no_saved_write_is_lost"},
 
 	{"holdings forget what is gone", check{"ownership", "DISASTERS=1 ONLY_OWNED_EPOCHS"}, "one_owner"},
 	{"a parcel is sent before the freeze is settled", check{"ownership", "MOVES=1 DISASTERS=1 SENT_ON_A_TAIL"}, "one_owner"},

@@ -24,7 +24,10 @@ type recoverCmd struct {
 	// ForgetRecords makes a witness's recovery safe whatever its disks are. It is off because a group that is down, or has
 	// no other witness, then needs a recovery too. Turn it on if a disk may be a copy or a backup. See
 	// journal/witnesses.md.
-	ForgetRecords bool `help:"Delete a witness's records even if its disks seem current."`
+	ForgetRecords bool `xor:"records" help:"Delete a witness's records even if its disks seem current."`
+	// NotRestored spares the groups of a witness on shared hosts a recovery of their own. It is off because a wrong word loses
+	// writes unnoticed. Turn it on if the hosts have only crashed. See journal/witnesses-beside-data.md.
+	NotRestored bool `xor:"records" help:"Give your word that no host which a witness shares with the groups has been restored or cloned, so that it keeps its records."`
 	// All saves a plan and a confirmation for each group. It is off so that the operator says which groups may lose
 	// writes. Turn it on when many groups have latched at once. See journal/pods.md.
 	All     bool   `xor:"which" required:"" help:"Recover every latched witness or, if there is none, every latched group, in one plan."`
@@ -113,6 +116,8 @@ func (c *recoverCmd) checkFlags(f *fleet.Config) error {
 		return errors.New("only a witness has records, so use --forget-records with --witness or --all")
 	case len(c.Salvaged) > 0 && (c.Witness != nil || c.Aliases):
 		return errors.New("--salvaged is for the recovery of a data group, so use it with --group or --all, and without --aliases")
+	case c.NotRestored && c.Witness == nil && !c.All:
+		return errors.New("only a witness latches for sharing hosts, so use --not-restored with --witness or --all")
 	case c.All && c.Side != "":
 		return errors.New("--side names a history of one group, so use it with --group")
 	}
@@ -175,7 +180,7 @@ func (c *recoverCmd) which() string {
 
 // plan returns a plan that would recover at least one group or witness.
 func (c *recoverCmd) plan(ctx context.Context, client *admin.Client, files recovery.Salvages) (*rescue.Plan, error) {
-	choices := recovery.Choices{Side: c.Side, ForgetRecords: c.ForgetRecords, Dead: c.Dead, Salvaged: files}
+	choices := recovery.Choices{Side: c.Side, ForgetRecords: c.ForgetRecords, NotRestored: c.NotRestored, Dead: c.Dead, Salvaged: files}
 	if !c.All {
 		number, _ := groupOrWitness(client.Config, &c.Group, c.Witness)
 		plan, err := recovery.NewPlan(ctx, client, choices, number)
@@ -214,6 +219,9 @@ func (c *recoverCmd) propose(client *admin.Client, plan *rescue.Plan) error {
 	}
 	if c.ForgetRecords {
 		flags += " --forget-records"
+	}
+	if c.NotRestored {
+		flags += " --not-restored"
 	}
 	flags += c.salvagedFlags.String() + plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {

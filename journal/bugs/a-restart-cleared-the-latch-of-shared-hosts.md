@@ -20,3 +20,11 @@ With sharing accepted, the first tester's script for restored hosts passes, and 
 
 **A second reader (a model) checked the limit's proof, by reading.** It holds if the two hosts stop at the instant of the snapshots, or too shortly before for a leader to tell. That was the deleted script's run, so it stays deleted. The limit's test puts whole witnesses back, and has no shared hosts.
 The entry had covered any two stopped hosts. But if they stopped earlier, the snapshots can show it, and a fleet that shares unasked does latch. One that has accepted sharing restarts by choice, so that case is back in the known issues.
+
+## Acceptance no longer weakens the latch
+
+Two losses stayed open in a fleet that had accepted sharing: a quick switch to clones of three hosts, and three hosts restored while two stayed down. On Kubernetes such a fleet had no latch at all, since a voter judged sharing by addresses, and each pod has its own. Nobody had listed that.
+
+**Fix.** Acceptance now only permits the layout. Every witness that shares, or whose fleet says that it may, has [the strict rule](../witnesses-beside-data.md#one-rule-for-all-who-share).
+
+**Tests.** `TestAQuickSwapOfThreeSharedHostsLatches` and `TestThreeSharedHostsThatAreRestoredWhileTwoAreDownLatch` were the open bugs' tests. `TestOnlyAFleetOnSeveralMachinesMayShareThem` has the pods, and `TestWitnessesThatShareHostsLatchWhenThreeOfThoseStartAgain` both ways out, on real processes under load.

@@ -15,4 +15,4 @@
 The tester's scripts can no longer make their fleet. With the last release's `init` in that one step, both pass.
 
 **Test.** `TestInitPutsWitnessesOnTheGroupsHostsOnlyIfToldTo`, `TestAnUpgradePutsWitnessesOnTheGroupsHostsOnlyIfToldTo`, `TestManifestsKeepWitnessesOffTheGroupsNodesAndStorageUnlessSharingIsAccepted`,
-`TestAWitnessThatSharesHostsUnaskedLatchesIfThreeComeBackBesideTwo`, `TestWitnessesThatShareHostsUnaskedLatchWhenThreeOfThoseStartAgain` and `TestStatusFailsUntilWitnessesThatShareHostsUnaskedGetTheirOwn`.
+`TestAWitnessThatSharesHostsLatchesIfThreeComeBackBesideTwo`, `TestWitnessesThatShareHostsLatchWhenThreeOfThoseStartAgain` and `TestStatusFailsUntilWitnessesThatShareHostsUnaskedGetTheirOwn`.

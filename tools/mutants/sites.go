@@ -1,8 +1,8 @@
 package main
 
 var siteMutants = []mutant{
-	{"a witness on its groups' hosts restarts beside survivors", "TestAWitnessThatSharesHostsUnaskedLatchesIfThreeComeBackBesideTwo", []edit{
-		{"protocol/evidence/verdict.go", "v.doubtSharing(policy.Sharing, best.Roster.Era)", ""},
+	{"a witness on its groups' hosts restarts beside survivors", "TestAWitnessThatSharesHostsLatchesIfThreeComeBackBesideTwo", []edit{
+		{"protocol/evidence/verdict.go", "v.doubtSharing(policy.Sharing, best.Roster)", ""},
 	}},
 	{"voters that were cut off forget it when they restart", "TestVotersThatWereCutOffFromSharedHostsRememberItThroughARestart", []edit{
 		{"protocol/voter/split.go", "manifest.Split = split", "_ = split"},
@@ -10,6 +10,15 @@ var siteMutants = []mutant{
 	}},
 	{"three shared hosts forget that they ran alone", "TestASnapshotOfThreeSharedHostsRemembersThatTheyRanAlone", []edit{
 		{"protocol/voter/split.go", "heard <= roster.Quorum", "heard < roster.Quorum"},
+	}},
+	{"shared hosts: two notices excuse a split", "TestTwoShutdownNoticesDoNotVouchForSharedHosts", []edit{
+		{"protocol/evidence/sharing.go", "final < roster.Quorum", "final < roster.Quorum-1"},
+	}},
+	{"shared hosts: no notice excuses a split", "TestThreeSharedHostsThatShutDownRestartUnaidedBesideTwoThatRanOn", []edit{
+		{"protocol/evidence/sharing.go", "final < roster.Quorum", "final >= 0"},
+	}},
+	{"shared hosts: a claimant's notice is final", "protocol/evidence.TestOnlyFinalNoticesOfTheLatestVotersExcuseASplit", []edit{
+		{"protocol/evidence/sharing.go", " && n.Final", ""},
 	}},
 	{"three disks vouch for a witness's records", "TestRecordsFromThreeDisksRestartNoGroup", []edit{
 		{"protocol/orders/plan.go", "len(others) <= 1", "len(others) <= 2"},

@@ -96,7 +96,7 @@ func New(t T, o Options) *Fleet {
 	t.Helper()
 	f := newFleet(t, o)
 	options := fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut(0, f.Groups), Unbundled: o.Pods, Unenrolled: o.Unenrolled}
-	options.WitnessVoters, options.AcceptsSharing = f.layOutWitnesses(), o.Network != nil
+	options.WitnessVoters = f.layOutWitnesses()
 	config, err := fleet.Init(filepath.Join(o.Root, "fleet"), options)
 	f.must(err)
 	f.open(config)

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"sigs.k8s.io/yaml"
+
+	"example.com/muster/internal/store/witness"
 )
 
 // manifests are the objects that `muster manifests` printed, by kind and name.
@@ -85,6 +87,9 @@ func (m manifests) prepare(place Place, root string) (args, env []string, err er
 		}
 	}
 	fields := map[string]string{"status.podIP": place.Host, "status.hostIP": place.Node, "spec.nodeName": place.Node}
+	if witness.Is(place.Group) {
+		fields["spec.nodeName"] = "witness-" + place.Node // see witnessesApart
+	}
 	replacements := []string{"=/", "=" + root + "/"}
 	for _, variable := range container.Env {
 		value := variable.Value + fields[variable.ValueFrom.FieldRef.FieldPath]

@@ -5,12 +5,15 @@ import "slices"
 // What Kubernetes does to pods and nodes, for a fleet with Options.Pods. The
 // nodes are the Network's Hosts. The script plays the scheduler.
 
+// witnessesApart asks for the layout that the manual advises. The rig has no scheduler, and restores no node.
+var witnessesApart = []string{"--witness-nodes", "muster=witness", "--witness-storage-class", "witness"}
+
 // Apply runs `muster manifests` with these flags. As in a cluster, the result
 // applies to the pods that are made from now on.
 func (f *Fleet) Apply(flags ...string) {
 	f.t.Helper()
 	var err error
-	f.manifests, err = parseManifests(f.MustRun("manifests", append([]string{"--image", "muster"}, flags...)...))
+	f.manifests, err = parseManifests(f.MustRun("manifests", slices.Concat([]string{"--image", "muster"}, witnessesApart, flags)...))
 	f.must(err)
 }
 

@@ -56,6 +56,9 @@ func printWitness(p admin.Printer, g *rescue.GroupPlan) {
 		}
 		p.Printf("  %s. A group that serves with a record at another witness replaces its own by itself. "+
 			"Any other group of this witness will need `muster recover`.\n", fate)
+		if g.InDoubt && g.Survey.SharedHosts {
+			p.Printf("  If you are sure that no host has been restored or cloned, plan again with --not-restored.\n")
+		}
 		return
 	}
 	p.Printf("  %s its records, on your word that no disk marked current is a copy or a backup. If one is, "+

@@ -23,6 +23,8 @@ type Choices struct {
 	Side string
 	// ForgetRecords deletes a witness's records even if none seems lost.
 	ForgetRecords bool
+	// NotRestored is the operator's word that no host which a witness shares with its groups has been restored or cloned.
+	NotRestored bool
 	// Dead are those that the operator has named so far.
 	Dead rescue.Dead
 	// Salvaged have copies of hash slots, for the logs that lack them.
@@ -46,6 +48,11 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 		return nil, err
 	}
 	e := rescue.Evidence{Found: Examine(ctx, c, choices.Side, numbers), Saved: saved}
+	for _, f := range e.Found {
+		if choices.NotRestored && f.Survey != nil {
+			f.Survey.SharedHosts = false
+		}
+	}
 	if slices.ContainsFunc(e.Found, func(f rescue.Finding) bool { return f.NeedsLog() }) {
 		groups, witnesses := admin.SplitWitnesses(c.Look(ctx, slices.Concat(c.EveryGroup(), c.Config.WitnessGroups())...))
 		e.Fleet, e.Witnesses, e.Census = groups, witnesses, c.CensusAt(ctx, witnesses)
