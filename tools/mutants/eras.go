@@ -47,6 +47,9 @@ var eraMutants = []mutant{
 	{"eras: a member's message is no notice of its promise", "TestPromisersThatMissedTheNoticesOfTwoMembersStillTakeTheFounding", []edit{
 		{"protocol/voter/promiser.go", "m.Sender.Era == p.term && ", "false && "},
 	}},
+	{"disks: only a fleet that rebuilds minds a late admission", "TestARefusalEndsTheClaimThatItsProcessMadeEarlier", []edit{
+		{"protocol/voter/claimant.go", " && found.Refused == evidence.Refusal{} // see", " // see"},
+	}},
 	{"disks: a live log is never reread", "TestDamageToEachRunningVotersLogInTurnLosesNothing", []edit{
 		{"protocol/voter/member.go", "m.writer.scrub()", ""},
 	}},
