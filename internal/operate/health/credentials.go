@@ -17,8 +17,8 @@ func (in *inspection) credentials() (Result, []admin.Problem) {
 // RotationsDue has a problem for each user whose credential the hosts had before a migration, or before the witnesses left them.
 func RotationsDue(c *admin.Client) (problems []admin.Problem) {
 	list, _ := c.Config.Users() // a monitor's folder has none
-	_, onKubernetes := kube.Namespace(c.Config)
 	for _, due := range list.RotationsDue() {
+		_, onKubernetes := kube.Namespace(c.Config)
 		subcommand, advice := "user rotate "+due.User+" "+due.Step, "Give it a second one, with --certificate FILE if it logs in so, and move its clients to that:"
 		if due.User == users.Default {
 			subcommand, advice = "rotate password "+due.Step, "Give it a second password, and move its clients to that:"
