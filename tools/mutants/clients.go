@@ -31,6 +31,12 @@ var clientMutants = []mutant{
 	{"a linked write follows one that was early", "serve/frontend.TestAWriteNeverOvertakesTheOneThatItNames", []edit{
 		{"store/session/after.go", " || earlier.isEarly()", ""},
 	}},
+	{"a linked write overtakes another in a failover", "TestLinkedWritesKeepTheirOrderThroughFailovers", []edit{
+		{"store/session/replies.go", "s.runInTurn(op, res)", "s.run(op, res)"},
+	}},
+	{"a late attempt at an early write is applied", "TestLinkedWritesKeepTheirOrderThroughFailovers", []edit{
+		{"store/session/replies.go", "} else if res.Status == Needs {", "} else if res.Status == Needs || res.Status == Early {"},
+	}},
 	{"the proxy does not read ahead", "serve/proxy.TestAProgramThatHasHungUpGivesUpItsPlace", []edit{
 		{"serve/proxy/intake.go", "if in.readerHere || in.readingAhead || in.ended ||", "if true ||"},
 	}},

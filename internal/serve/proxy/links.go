@@ -65,7 +65,7 @@ func (c *conn) sendLinked(r *request, before *job) (settled bool) {
 	defer done()
 	r.sent = time.Now()
 	reply, err := c.server.cfg.Fleet.WriteLinked(ctx, l.words, l.Link, earlier)
-	if errors.Is(err, client.ErrOverloaded) || isError(reply) && (firstWord(reply) == "EARLY" || bytes.Contains(reply, []byte(resp.AfterTooEarly))) {
+	if errors.Is(err, client.ErrOverloaded) || earlier != nil && isOutOfTurn(reply) {
 		l.broken.Store(true)
 		return false
 	}
@@ -74,4 +74,19 @@ func (c *conn) sendLinked(r *request, before *job) (settled bool) {
 	}
 	c.answer(r, l.conclude(reply, err))
 	return true
+}
+
+// isOutOfTurn reports whether a write that named an earlier one was not performed, and might be in its turn.
+// A voter judges its room before the earlier write has freed any, and its user's prefixes must cover that write's key too.
+func isOutOfTurn(reply []byte) bool {
+	if !isError(reply) {
+		return false
+	}
+	switch firstWord(reply) {
+	case "EARLY", "NOPERM":
+		return true
+	case "OOM":
+		return !bytes.Contains(reply, []byte(resp.NoMoreKeys))
+	}
+	return bytes.Contains(reply, []byte(resp.AfterTooEarly))
 }

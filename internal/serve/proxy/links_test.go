@@ -1,9 +1,11 @@
 package proxy
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/frontend/resp"
 )
 
 // On a linked stage the keys b and c have one group, and a has the other.
@@ -41,6 +43,34 @@ func TestAWriteThatCameEarlyIsMadeAnewInItsTurn(t *testing.T) {
 		}
 		s.expectCalls("first DECR c", "DEL b after DECR c")
 	})
+}
+
+// The earlier write may make room, or have a key that the proxy's user may not name.
+func TestARefusalThatMayBeDueToTheWriteBeforeIsNotFinal(t *testing.T) {
+	for _, refusal := range []string{"-NOPERM", "-OOM"} {
+		play(t, Config{}, func(s *stage) {
+			s.linked = true
+			p := s.connect()
+			p.send("DEL b", "INCR c")
+			s.answer("INCR c after DEL b", refusal)
+			s.answer("first DEL b", refusal)
+			s.answer("once INCR c", ":1")
+			p.expect(refusal, ":1")
+		})
+	}
+}
+
+// Later writes may have followed it.
+func TestAWriteThatWasPerformedAndFailedIsNotMadeAnew(t *testing.T) {
+	for _, failure := range []string{"-ERR", "-" + strings.ReplaceAll(string(resp.NoMoreKeys), " ", "~")} {
+		play(t, Config{}, func(s *stage) {
+			s.linked = true
+			s.connect().send("DEL b", "INCR c")
+			s.answer("INCR c after DEL b", failure)
+			s.answer("first DEL b", ":1")
+			s.expectCalls()
+		})
+	}
 }
 
 func TestAWriteThatCameEarlyIsNotMadeBehindOneThatFailed(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -73,4 +74,23 @@ func TestNoBirthIsHeldAheadOfTheRepliesOfItsParcel(t *testing.T) {
 	if res := do(target, *early); !res.Repeated {
 		t.Errorf("[exactly-once] the repeat gets %v, and not its first reply", res.Status)
 	}
+}
+
+// A limit: until the reply was forgotten, the store saw nothing to tell the fast clocks from right ones.
+func TestABirthThatIsForgottenBeforeClocksAreCorrectedRefusesNewIDs(t *testing.T) {
+	s, later := datingStore(), someDay.Add(time.Hour)
+	do(s, *bornAt(later, "early"))
+	reckon(s, later)
+	s.Advance(ReplyWindow + time.Minute)
+	reckon(s, someDay)
+	if repeat, fresh := do(s, *bornAt(later, "early")), do(s, *bornAt(later, "new")); repeat.Status != TooLate || fresh.Status != TooLate {
+		t.Errorf("[exactly-once] the repeat gets %v, and a new ID %v", repeat.Status, fresh.Status)
+	}
+}
+
+func TestOpenBugARestorePutsHeldBirthsBehindTheHorizon(t *testing.T) {
+	s, later := datingStore(), someDay.Add(time.Hour)
+	do(s, *bornAt(later, "early"))
+	reckon(s, someDay)
+	openbug.Shows(t, s.Emptied("restore").horizon.hides(bornAt(later, "new").ID), "a new ID is too late, though the group had every reply of its birth")
 }

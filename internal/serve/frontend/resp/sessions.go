@@ -162,8 +162,11 @@ var failures = map[session.Status]Failure{
 	session.WrongType:   "WRONGTYPE Operation against a key holding the wrong kind of value",
 	session.TooBig:      collectionTooBig,
 	session.TooMany:     TooManyLabels,
-	session.Full:        "OOM this group holds as many keys as it can: delete some, or use a fleet with more groups",
+	session.Full:        NoMoreKeys,
 }
+
+// NoMoreKeys is the only OOM that comes from performing a write, and so is remembered under its ID.
+const NoMoreKeys = Failure("OOM this group holds as many keys as it can: delete some, or use a fleet with more groups")
 
 // failed replies with the error for res, if it has one.
 func (e Encoder) failed(res *session.Result) bool {
