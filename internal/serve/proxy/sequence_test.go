@@ -102,3 +102,32 @@ func TestCommandsBehindAGroupThatIsDownLeaveRoomForOtherConnections(t *testing.T
 		s.answer("once INCR up", ":1")
 	})
 }
+
+func TestAPipelineThatIsLeftIsAppliedInOrderAndIsNotOvertaken(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		play(t, Config{}, func(s *stage) {
+			s.linked = linked
+			alone := map[bool]string{false: "once ", true: "first "}[linked]
+			gone := s.connect()
+			gone.send("SET a old", "SET b old")
+			gone.hangUp()
+			s.connect().send("SET b new")
+			for _, call := range []string{alone + "SET a old", alone + "SET b old", alone + "SET b new"} {
+				s.expectCalls(call)
+				s.answer(call, "+OK")
+			}
+		})
+	}
+}
+
+func TestAReadThatIsLeftDoesNotKeepTheWriteBehindItWaiting(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		gone := s.connect()
+		gone.send("GET down", "SET b old")
+		gone.hangUp()
+		s.connect().send("SET b new")
+		time.Sleep(DefaultTimeout / 2)
+		s.answer("once SET b old", "+OK")
+		s.answer("once SET b new", "+OK")
+	})
+}
