@@ -16,4 +16,6 @@ This file then said that the leader sees the same in both cases. It does not: it
 
 **What remains.** A clock that was fast together with most others, when it died, was never outvoted. [The limits](../../docs/limits.md#a-dead-voters-clock) have the proof.
 
+**A second reader** (a model) found that the proof holds, given the promise that two wrong clocks change nothing, which it now cites. The limit claimed too much: the dead clock must itself have been fast, and it stops counting for good once the date has been right. `TestAVoterThatDiesAmongFastClocksStillCountsAsFast` shows both.
+
 **Test.** `TestADeadVotersFastClockStaysOutvoted`, `TestAFastClockOfTheLeaderCompletesNoMajorityOfEarlierReadings`, `TestADeadVotersRightClockStillOutvotesTwoSlowOnes`, and `spec/clocks.pml`.

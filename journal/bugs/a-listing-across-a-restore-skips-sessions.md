@@ -28,6 +28,8 @@ A tag from the clock does no better, since R's time is unknown too. N is 8,384,5
 With a witnessed number the founder knows only that one number, and not whether it is current. To keep 4,095 successive tags apart it must step by less than 8,384,512 / 4,094, so N is 2,047. Giving up that guarantee would make both chances one in eight million, but would add a chance where there is none now.
 If hash slots have also moved, a changed count or hash can cancel a changed tag, with one chance in 2^23. Only cursors in the order of the keys' hashes would need no tag, and those need another index.
 
+**A second reader** (a model) found that the proof holds: with a finite cursor and no trace of R, some chance must remain. The figure of 2,047 is forced only while a witness keeps one number, and 4,094 restores are to be told apart. The limit now says so, and that below level 7 rolled-back witnesses give the same tag for certain.
+
 **Tests.** `session.TestARestoreThatNothingRemembersCanShareItsTag`, `session.TestWitnessesThatWentBackPastARestoreRarelyGiveItsTag`, `session.TestAnUpgradeEndsNoListingAndTheNextRestoreEndsAll`, `proxy.TestAnEndBehindAWideTagIsBelievedOnlyIfTheGroupHasThatTag`,
 `test.TestAListingThatSpansARestoreFailsRatherThanSkipSessions`, `session.TestACursorFromBeforeARestoreIsRefused`, `proxy.TestAScanKeepsACursorsTagAndStartsAgainAfterARestore`,
 `session.TestNoRestoreHasTheTagOfTheOneBefore`, `session.TestWithWitnessesNoTagComesAgainThoughEveryDiskIsLost` and `sim.TestARestoreOnEmptyDisksIsNumberedFromTheWitnesses`.

@@ -26,3 +26,5 @@
 **Cost.** Released programs ask every group for each lookup, and wait for one that is down, until they add one word. A cluster client that skipped the manual's step for `ERR COMMON` gets that error, which names the word.
 
 **Test.** `TestALookupListsAPlainTagOrSaysThatItCannot`, and steps of `TestASearchNeedsJustItsOwnGroupsAndFailsWithoutOne` and `TestAStockClientSearchesThroughTheProxy`. The earlier tests of two reads, sweeps and repairs now say `ONLY` or `ByLookupOnly`, and are otherwise unchanged.
+
+**A second reader** (a model) found those tests as strict as before: `ByLookupOnly` is the earlier `ByLookup`, and no assertion changed. Its search of every group after any refusal could hide a broken `ONLY`, but `TestASearchNeedsJustItsOwnGroupsAndFailsWithoutOne` would then fail. Below level 7 the proxy still misses a plain tag, as the changelog now says.

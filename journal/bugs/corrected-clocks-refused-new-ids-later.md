@@ -16,4 +16,7 @@
 
 **What remains.** Births that were forgotten before the correction cannot be taken back: [the limits](../../docs/limits.md#clocks-that-were-ahead-for-minutes) have the proof. A backup and the witnesses' records have only the births, so a `restore` or a lossy `recover` puts held ones behind the horizon. So do clocks that run past them again. Those two follow from the design, and not from the proof.
 
+**A second reader** (a model) found that the proof holds for forgotten births, and for the bound on held replies. It also covers clocks that run past again: that looks like the time having come, after which bounded memory must release them.
+It does not cover a `restore` or a lossy `recover`, since a backup could have the held replies, and a record could tell them from lost ones. That is now [an open bug](../../docs/known-issues.md#a-restore-after-fast-clocks-refuses-new-ids-later), which refuses writes and loses none.
+
 **Test.** `TestClocksThatWereAheadForAWhileRefuseNoNewIDWhenThatTimeComes`, the tests of `session/held_test.go`, and `spec/horizon.pml`.

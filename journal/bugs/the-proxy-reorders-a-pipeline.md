@@ -41,6 +41,9 @@ Each write is still a call of its own, with its own retries and its own record o
 So a program that does not pipeline pays nothing, and nor do pipelined writes to one group. Writes that are spread over groups are three to four times slower, and pipelined reads of different hash slots about ten times.
 Reads have no ID to name, so only those of one hash slot go together. The run of 3,106 was not explained.
 
+**A tester** (a model) found two writes that `edbca18c` applied and this refused. Behind a write that got `NOPERM`, the next got it too, since its `AFTER` named that key. And in a full group, a `SET` right behind a `DEL` got `OOM`, since a voter judges room on arrival.
+Neither refusal is remembered, so no later write can have followed it, and the proxy now makes such a write anew in its turn. The one `OOM` that is remembered stays final. The cost is a second attempt at each such refusal. Tests: `TestARefusalThatMayBeDueToTheWriteBeforeIsNotFinal`, `TestAWriteThatWasPerformedAndFailedIsNotMadeAnew`, and for `AFTER` itself `sim.TestLinkedWritesKeepTheirOrderThroughFailovers`.
+
 **What is not ordered.** The parts of one `MGET` or `DEL` over several hash slots still run side by side.
 
 **Tests.** `proxy.TestAConnectionsCommandsTakeEffectInTheOrderSent`, the rest of `sequence_test.go` and `links_test.go`, `frontend.TestAWriteNeverOvertakesTheOneThatItNames`, and on real processes `programs.TestAReaderSeesAPipelinesWritesInOrderThroughFaults`.

@@ -6,4 +6,4 @@ It now requires a step of 1 to 2,047. A founder that ignored the witnesses would
 
 `proxy.TestAScanGoesThroughEveryGroupAndStartsAgainIfHashSlotsMove` has one more step. The proxy's cursor has no spare bits now, so after a move it is the group that refuses the wrong tag. The scan must still start again.
 
-A second reader has yet to check this.
+A second reader (a model) found all three as strict. A step of zero still fails, the range is exactly the rule's, and the proxy's test pins the refused cursor as well as the new start.
