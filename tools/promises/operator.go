@@ -18,12 +18,19 @@ func codeIn(out string) string {
 	return ""
 }
 
+// giveUpCopies accepts the loss of sessions that another group's disks may still have. Only a scenario that loses writes at random may.
+const giveUpCopies = "--give-up-copies"
+
 // planFor returns the command that confirms a plan of recover for the group in which these processes run, or nil.
 func planFor(running []*voter) []string {
 	command := slices.Concat([]string{"recover"}, running[0].flags(), []string{"--timeout", "20s"})
 	out, _ := w.operate(command...)
-	if strings.Contains(out, "--all` does") { // a move's source must come first
+	if strings.Contains(out, "--all` does") || strings.Contains(out, giveUpCopies) { // one plan for a move's groups may keep its sessions
 		command = []string{"recover", "--all", "--timeout", "20s"}
+		out, _ = w.operate(command...)
+	}
+	if strings.Contains(out, giveUpCopies) && rec.Lossy {
+		command = append(command, giveUpCopies)
 		out, _ = w.operate(command...)
 	}
 	if m := regexp.MustCompile(`(?m)--dead (w\S+)$`).FindStringSubmatch(out); m != nil && codeIn(out) == "" && areDead(m[1], running) {
