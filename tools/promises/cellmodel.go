@@ -89,13 +89,19 @@ func earlierFailure(r any) (failure, bool) {
 	return failure(first), found
 }
 
-// asReplyTo gives such an error the form that the command's own reply has, since a condition of SET fails with no error.
+// asReplyTo gives such an error the form that the command's own reply has, since a plain command's condition fails with no error.
 func asReplyTo(words []string, failed failure) any {
-	switch option := words[len(words)-1]; {
-	case words[0] == "SETNX" && word(failed) == "EXISTS":
-		return int64(0)
-	case words[0] == "SET" && (option == "NX" && word(failed) == "EXISTS" || option == "XX" && word(failed) == "NOTFOUND"):
+	name := words[0]
+	if name == "SET" {
+		name += words[len(words)-1]
+	}
+	switch word(failed) + " " + name {
+	case "NOTFOUND SETXX", "NOTFOUND LPOP", "NOTFOUND RPOP", "NOTFOUND GETDEL":
 		return nil
+	case "EXISTS SETNX":
+		return map[bool]any{true: int64(0)}[words[0] == "SETNX"]
+	case "EXISTS HSETNX", "NOTFOUND DEL", "NOTFOUND HDEL", "NOTFOUND EXPIRE", "NOTFOUND PERSIST":
+		return int64(0)
 	}
 	return failed
 }
