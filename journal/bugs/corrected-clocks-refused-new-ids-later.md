@@ -12,6 +12,8 @@
 
 **A trap.** A parcel's births arrive before its replies, which are so remembered for some seconds longer. Holding only the replies of the births' own second, or holding in mid-parcel, applies an ID twice. The model and the mutants show both.
 
+**A tester** (a model) stepped whole groups' clocks at random in the simulator. Clocks that were set back and then far ahead released the births at once, so an ID well within its window got `TOOLATE`, in 1 seed of 120. A release now also waits for the log time at which those births would have been forgotten anyway: `TestHoldingPutsNoBirthBehindTheHorizonBeforeItsTime`.
+
 **Cost.** The held replies take 72 bytes each of `max_store_mib`, and are written with every snapshot, for as long as the clocks were ahead by. They are those from the fault's start until it was noticed. A new fault is not held while earlier ones hold more than the store remembers, or 65,536 if that is more.
 
 **What remains.** Births that were forgotten before the correction cannot be taken back: [the limits](../../docs/limits.md#clocks-that-were-ahead-for-minutes) have the proof. A backup and the witnesses' records have only the births, so a `restore` or a lossy `recover` puts held ones behind the horizon. So do clocks that run past them again. Those two follow from the design, and not from the proof.

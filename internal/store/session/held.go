@@ -46,12 +46,13 @@ func ReckonOp(date writeid.Birth) *Op { return &Op{Kind: Reckon, Delta: int64(da
 
 // NeedsReckoning reports whether that op would change anything.
 func (s *Store) NeedsReckoning(date writeid.Birth) bool {
-	return s.level >= HeldBirthsLevel && (s.held.isPast(date) || s.mustHold(date))
+	return s.level >= HeldBirthsLevel && (s.held.isPast(date, s.now) || s.mustHold(date))
 }
 
 // isPast waits out the time for which an ID that is born at the last of the births may be sent.
-func (h *held) isPast(date writeid.Birth) bool {
-	return len(h.births) > 0 && date > h.births[len(h.births)-1].Last.Add(ReplyWindow)
+// The date may be wrong, so it also waits for the log time at which they would have gone behind the horizon anyway.
+func (h *held) isPast(date writeid.Birth, now time.Duration) bool {
+	return len(h.births) > 0 && date > h.births[len(h.births)-1].Last.Add(ReplyWindow) && now >= time.Duration(h.last)*time.Second
 }
 
 func (c cohort) isAhead(date writeid.Birth) bool { return c.Last > date.Add(futureLead) }
@@ -66,7 +67,7 @@ func (s *Store) mustHold(date writeid.Birth) bool {
 
 func (s *Store) reckon(op *Op, _ *Result) Status {
 	h, date := &s.held, writeid.UpTo(writeid.Birth(op.Delta)).Last
-	if h.isPast(date) {
+	if h.isPast(date, s.now) {
 		for _, births := range h.births {
 			s.horizon.note(0, births)
 		}

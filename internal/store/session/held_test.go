@@ -76,6 +76,16 @@ func TestNoBirthIsHeldAheadOfTheRepliesOfItsParcel(t *testing.T) {
 	}
 }
 
+func TestHoldingPutsNoBirthBehindTheHorizonBeforeItsTime(t *testing.T) {
+	s := datingStore()
+	do(s, *bornAt(someDay, "first"))
+	reckon(s, someDay.Add(-time.Hour))
+	reckon(s, someDay.Add(time.Hour))
+	if status := do(s, *bornAt(someDay, "delayed")).Status; status != OK {
+		t.Errorf("[exactly-once] an ID within its window gets %v", status)
+	}
+}
+
 // A limit: until the reply was forgotten, the store saw nothing to tell the fast clocks from right ones.
 func TestABirthThatIsForgottenBeforeClocksAreCorrectedRefusesNewIDs(t *testing.T) {
 	s, later := datingStore(), someDay.Add(time.Hour)
