@@ -24,6 +24,7 @@ Frames do not wait for each other. Sharing Valkey's client would have been less 
 | Pebble, its default | 12.4/22.7 | 279/836 |
 | **Tan** | 13.1/21.5 | 23/252 |
 
+By `strace`, a lone write took 15 syncs in all with Tan, and 5 in Valkey.
 Each replica is a process, as in Muster. Dragonboat is designed for many groups in one process, which would cost it less in `ten` and `forty`. That was not tried.
 
 ## The rows
