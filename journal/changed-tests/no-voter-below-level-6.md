@@ -16,4 +16,5 @@ Seven mutants of those rules went too. `TestAnUpgradeThatSkipsAReleaseStopsAtIts
 | `TestPodsRestartWhileAGrowHasYetToFormItsWitness` | The grow is no longer refused until the voters' levels have been checked |
 | `TestAWriteReservesAgainIfAGroupDoesNotKnowItsToken` | It lost the case of a reply that only `939c3e24` gave |
 | `TestStatusFailsUntilWitnessesThatShareHostsUnaskedGetTheirOwn` | The status must now fail after the parting too, until the password is rotated |
+| `TestAGroupThatIsRecoveredFromEmptyDisksHasItsFleetsLevel` | Its first form needed the other group to keep its leader without records, and that group rightly latched on a busy machine. Both groups now stop, and are recovered |
 | the Kubernetes test of an older fleet | It became a migration of `939c3e24`, and an upgrade from `edbca18c` with a rollback |

@@ -99,13 +99,15 @@ func TestAParcelOfTheLastReleaseReachesAnUpgradedGroup(t *testing.T) {
 func TestAGroupThatIsRecoveredFromEmptyDisksHasItsFleetsLevel(t *testing.T) {
 	withFleetOf(t, rigtest.Binary(t), "--groups 2", func(f *older) {
 		f.boot()
-		rig.Kill(f.group(1)...)
+		rig.Kill(f.voters...)
 		f.loseRecords() // which would show the level too
 		for _, p := range f.group(1) {
 			must(t, os.RemoveAll(p.Data))
 		}
-		rig.RestartAll(f.group(1))
-		f.Await("the group is recovered", func() error { return f.Recover(1) })
+		rig.RestartAll(f.voters)
+		for group := range 2 {
+			f.Await("the group is recovered", func() error { return f.Recover(group) })
+		}
 		f.AwaitReady(f.voters...)
 		must(t, rig.Says(f.MustRun("upgrade", "--finish", "--dry-run"), "nothing to finish"))
 	})
