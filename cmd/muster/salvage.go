@@ -17,7 +17,7 @@ import (
 type salvageCmd struct {
 	fleetFlag
 	destinationFlags
-	Data    []string      `sep:"none" placeholder:"PATH" help:"Read this data directory, as of a retired group, and need no fleet. It may be repeated. Without it, read every latched group's voters."`
+	Data    []string      `sep:"none" placeholder:"PATH" help:"Read this data directory, as of a retired group, or an .aside folder in one, and need no fleet. It may be repeated. Without it, read every latched group's voters."`
 	Timeout time.Duration `default:"30m" help:"How long to wait for those voters (default: ${default})."`
 }
 
@@ -31,6 +31,7 @@ func (c *salvageCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("nothing was salvaged: %w", err)
 	}
 	backups.PrintSalvage(printer(), b)
+	backups.PrintUnread(printer(), c.Data)
 	fmt.Printf("Keep it until every group serves, and give it to each `muster recover` as --salvaged %s.\n", admin.ShellWord(c.To))
 	return nil
 }
@@ -95,6 +96,7 @@ Nothing has been changed. To keep them, start those groups' voters on their disk
   %s
 For a group that is retired or cannot start, run this where each of its disks is, and bring the folders here:
   muster salvage --data DISK --to FOLDER
+For one that has been recovered since, DISK is a folder that ends in .aside, in a voter's directory.
 On Kubernetes use --to - and --salvaged -, with kubectl exec -i, and read a volume from a pod that mounts it: see docs/operate/salvage.md.
 Then plan again, with one --salvaged for each folder:
   %s

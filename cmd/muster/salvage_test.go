@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -76,6 +77,22 @@ func TestARollbackWithARebuiltWitnessKeepsAMovesSessions(t *testing.T) {
 		f.recoverKeepingCopies("--group", "0", "--salvaged", saved)
 		f.awaitRefusal([]string{"--group", "1"}, "Not salvaged: the disks of groups [0]")
 		wantText(t, f.recoverKeepingCopies("--group", "1", "--salvaged", saved), salvaged)
+		f.expectLossOf()
+	})
+	t.Run("from the log that the source has set aside", func(t *testing.T) {
+		f := rolledBack(t)
+		f.recover(0)
+		var current, aside string
+		f.Await("a salvage names that log", func() error {
+			current = filepath.Join(f.EmptyDir(), "saved")
+			out, _ := f.Run("salvage", "--data", f.voters[0][0].Data, "--to", current)
+			aside = regexp.MustCompile(`\S+\.aside`).FindString(out)
+			return rig.Says(out, "Not read:")
+		})
+		f.awaitRefusal([]string{"--group", "1", "--salvaged", current}, "Not salvaged: the disks of groups [0]", ".aside")
+		saved := filepath.Join(f.EmptyDir(), "saved")
+		f.MustRun("salvage", "--data", aside, "--to", saved)
+		wantText(t, f.recoverKeepingCopies("--group", "1", "--salvaged", current, "--salvaged", saved), salvaged)
 		f.expectLossOf()
 	})
 }

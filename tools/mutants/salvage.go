@@ -5,7 +5,7 @@ const salvagePlan = "operate/rescue/salvage.go"
 // salvageMutants break the rules by which a recover keeps the sessions that only an earlier owner has.
 var salvageMutants = []mutant{
 	{"salvage: a founding does not load it", "TestARollbackDuringASecondMoveKeepsTheOnlySessions", []edit{
-		{"store/session/adopt.go", "s.loadSalvaged(salvaged, losses.Missing)", ""},
+		{"store/session/adopt.go", "s.loadSalvaged(salvaged, empty)", "_ = empty"},
 	}},
 	{"salvage: a founder does without some pieces", "TestNoEraBeginsWithoutTheSessionsThatItsOrderNames", []edit{
 		{"protocol/voter/salvaged.go", " || want.Pieces != len(s.pieces)", ""},

@@ -232,3 +232,82 @@ func TestASavedLogGoesBeforeTheParcelOfASourceThatHasLess(t *testing.T) {
 		stillHas(f, 1, "ue")
 	})
 }
+
+func TestASavedLogGoesBeforeTheParcelOfASourceThatWasRecoveredOnLess(t *testing.T) {
+	for _, disks := range []string{"empty", "older", "the same"} {
+		t.Run(disks, func(t *testing.T) {
+			ownersScenario(t, 2, func(f *Fleet, kept func()) {
+				older := f.BackUp()
+				save(f.World, "{ue}later")
+				f.Run(second)
+				rollBackAcross(f, func() { moveTo(f, 1) })
+				saved := f.Salvage(examineAll(f).Found[0])
+				if disks != "the same" {
+					f.Destroy(f.World, map[string][roster.Slots]*Directory{"older": older}[disks])
+					staysLatched(f.World)
+				}
+				f.Recover(f.World)
+				f.Await("the source serves", f.allReady)
+				e := awaitRecoveryPlan(f.Groups[1]).Evidence
+				e.Saved = saved
+				carryOut(f, rescue.NewPlan(f.operator(), e, false))
+				stillHas(f, 1, "{ue}later")
+				if disks == "the same" {
+					kept()
+				}
+			})
+		})
+	}
+}
+
+func TestNoMoveIsMadeAgainFromEmptyDisks(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAcross(f, func() { moveTo(f, 1) })
+		f.Destroy(f.World, noDisks)
+		staysLatched(f.World)
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		f.Require("the plan says that the hash slot starts empty", keyspace.Contains(plan.Groups[1].Missing, ue.First))
+		awaitPart(f, plan, plan.Groups[0])
+		f.Await("the source serves", f.allReady)
+		f.Require("the owner's own plan asks for the source's disks", awaitRecoveryPlan(f.Groups[1]).GivesUpCopies())
+		f.Recover(f.Groups[1])
+	})
+}
+
+func TestAGroupWithEmptyDisksTakesItsOwnSavedLog(t *testing.T) {
+	for owner, name := range []string{"with no move", "with a frozen hash slot"} {
+		t.Run(name, func(t *testing.T) {
+			ownersScenario(t, 2, func(f *Fleet, _ func()) {
+				before := f.BackUp()
+				if owner == 1 {
+					f.catch = func(*courier.Batch) bool { return true }
+					instruct(f, f.Sign(1, ue))
+				}
+				pastTails(f.World)
+				f.Destroy(f.World, before)
+				staysLatched(f.World)
+				saved := f.Salvage(awaitRecoveryPlan(f.World).Found...)
+				f.Destroy(f.World, noDisks)
+				staysLatched(f.World)
+				f.catch = nil
+				e := awaitRecoveryPlan(f.World).Evidence
+				e.Saved = saved
+				carryOut(f, rescue.NewPlan(f.operator(), e, false))
+				servedBy(f, owner)
+				stillHas(f, owner, "ue")
+			})
+		})
+	}
+}
+
+func TestALogThatWasSavedAfterItsRecoveryStandsForNoCopy(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAcross(f, func() { moveTo(f, 1); bar(f) })
+		f.Recover(f.World)
+		f.Await("the holder serves", f.allReady)
+		e := awaitRecoveryPlan(f.Groups[1]).Evidence
+		e.Saved = f.Salvage(rescue.Finding{Group: f.look()})
+		f.Require("the plan still asks for what was set aside", rescue.NewPlan(f.operator(), e, false).GivesUpCopies())
+		f.Recover(f.Groups[1])
+	})
+}

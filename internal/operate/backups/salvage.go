@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -88,14 +90,38 @@ type storedLog struct {
 	log  *storage.LogInfo
 }
 
+// openDisk takes a data directory, or a log that was set aside in one.
+func openDisk(path string, id storage.Identity) *storage.Dir {
+	parent, name := filepath.Split(filepath.Clean(path))
+	if !storage.IsAside(name) {
+		return storage.Open(storage.OS, path, id, nil)
+	}
+	disk := storage.Open(storage.OS, filepath.Clean(parent), id, nil)
+	disk.Aside = name
+	return disk
+}
+
+// PrintUnread names the logs that were set aside in some data directories.
+func PrintUnread(p admin.Printer, paths []string) {
+	for _, path := range paths {
+		entries, _ := os.ReadDir(path) // it has just been read
+		for _, e := range entries {
+			if storage.IsAside(e.Name()) {
+				p.Printf("  %s an earlier log was set aside there. To save it too, run this again with another --to, and --data %s\n",
+					p.Alarm("Not read:"), admin.ShellWord(filepath.Join(path, e.Name())))
+			}
+		}
+	}
+}
+
 // logsIn returns at least one, or an error.
 func logsIn(path string) (logs []storedLog, _ error) {
-	all, err := storage.Open(storage.OS, path, storage.Identity{}, nil).ReadManifests()
+	all, err := openDisk(path, storage.Identity{}).ReadManifests()
 	if err != nil {
 		return nil, err
 	}
 	for _, id := range slices.DeleteFunc(all.Foreign, func(id storage.Identity) bool { return witness.Is(id.Group) }) {
-		disk := storage.Open(storage.OS, path, id, nil)
+		disk := openDisk(path, id)
 		found, err := disk.ScanLogs()
 		if err != nil {
 			return nil, err

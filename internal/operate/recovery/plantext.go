@@ -30,6 +30,10 @@ func PrintPlan(p admin.Printer, plan *rescue.Plan) {
 			continue
 		}
 		printRecords(p, g)
+		if last := plan.LaterSaved(g); last.Index > 0 {
+			p.Printf("  %s a saved log of this group goes further than its disks, to entry %d of term %d. To keep those writes, start a voter on the disk "+
+				"that it was read from. If that is gone, move this group's disks away, and start its voters on empty ones.\n", p.Alarm("Not used:"), last.Index, last.Term)
+		}
 		printLosses(p, g)
 		closesAliases = closesAliases || g.Lossy
 	}

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -137,12 +138,18 @@ func (f *Finding) checkSide(op Operator) error {
 func (e Evidence) logs() map[int]*witness.Holdings {
 	logs := map[int]*witness.Holdings{}
 	for _, f := range slices.Concat(e.Found, e.Others) {
-		if f.Log != nil && f.Survey.Slots[f.Survey.Winner].Last.Index > 0 {
+		if f.hasEntries() {
 			logs[f.Group.Number] = witness.HoldingsOf(f.Log.Ownership(e.Census.FirstGroups))
 		}
 	}
 	return logs
 }
+
+// last returns where the winning log ends.
+func (f *Finding) last() storage.EntryID { return f.Survey.Slots[f.Survey.Winner].Last }
+
+// hasEntries reports whether the winning log has been read, and is not that of empty disks.
+func (f *Finding) hasEntries() bool { return f.Log != nil && f.last().Index > 0 }
 
 // hasRead reports whether a group's winning log has been read.
 func (e Evidence) hasRead(group int) bool {

@@ -45,7 +45,7 @@ func (p *Plan) redoMoves() {
 			stage = slices.Concat(free, pending)[:1]
 		}
 		for _, g := range stage {
-			if len(g.Missing) > 0 {
+			if len(g.lacks()) > 0 {
 				p.awaitParcels(g)
 				p.salvage(g, slices.Concat(append(p.Stages, stage)...))
 			}
@@ -67,7 +67,7 @@ func (e Evidence) mayRedo(f *Finding) bool {
 func (p *Plan) moveFrom(source *Finding, target int) keyspace.Move {
 	c := p.Census
 	m := keyspace.Move{Fleet: c.Fleet, FirstGroups: c.FirstGroups, Source: source.Group.Number, Target: target}
-	if !p.mayRedo(source) || m.Source == target || !c.Groups[target].IsRecorded() || c.Bar.Bars(target) { // a shrink would close it while it waits
+	if !p.mayRedo(source) || !source.hasEntries() || m.Source == target || !c.Groups[target].IsRecorded() || c.Bar.Bars(target) { // a shrink would close it while it waits
 		return m
 	}
 	had, from, to := source.Log.Ownership(c.FirstGroups), c.Of(m.Source), c.Of(target)

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
@@ -77,9 +78,9 @@ func (p *Plan) listCopies() (all []*Copy) {
 		add(saved)
 	}
 	for _, f := range slices.Concat(p.Found, p.Others) {
-		if f.Log != nil && f.Survey.Slots[f.Survey.Winner].Last.Index > 0 {
+		if f.hasEntries() {
 			claims := f.Log.Ownership(c.FirstGroups).Claims()
-			add(Copy{Group: f.Group.Number, HashSlots: claims, Last: f.Survey.Slots[f.Survey.Winner].Last, Contents: f.Log, Survey: f.Survey})
+			add(Copy{Group: f.Group.Number, HashSlots: claims, Last: f.last(), Contents: f.Log, Survey: f.Survey})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b *Copy) int { return b.Last.Compare(a.Last) })
@@ -90,11 +91,32 @@ func (p *Plan) listCopies() (all []*Copy) {
 			if !g.Health.Serving() {
 				parcels.Survey = f.Survey
 			}
+			at := 0
+			if r := justRecovered(g); r != nil { // it has packed them from the log that it went on from
+				parcels.Last = storage.EntryID{Term: r.LastTerm, Index: r.Index - 1}
+				at = slices.IndexFunc(append(all, &parcels), func(c *Copy) bool { return c.Last.Compare(parcels.Last) <= 0 })
+			}
 			add(parcels)
-			all = slices.Insert(all[:len(all)-1], 0, all[len(all)-1])
+			all = slices.Insert(all[:len(all)-1], at, all[len(all)-1])
 		}
 	}
 	return all
+}
+
+// justRecovered returns the founding by which a group has lost writes in this outage, or nil. Its aliases show that, since they wait for every group to serve.
+func justRecovered(g *admin.Group) *roster.Founding {
+	for _, r := range g.Unrepaired() {
+		if r.Group != g.Number {
+			continue
+		}
+		if known := g.Leader().Status.Roster; known != nil {
+			if i := slices.IndexFunc(known.Foundings, func(f roster.Founding) bool { return f.Era == r.Era }); i >= 0 {
+				return &known.Foundings[i]
+			}
+		}
+		return &roster.Founding{Era: r.Era, Index: math.MaxUint64, LastTerm: math.MaxUint64} // no copy is known to be later
+	}
+	return nil
 }
 
 // latest returns the best copy of a hash slot that is not from after some epoch, or nil.
@@ -138,7 +160,15 @@ func (p *Plan) hasSavedBetter(source, hashSlot int, epoch uint32) bool {
 		return best.rank(hashSlot) > epoch
 	}
 	f := p.findingOf(source)
-	return f != nil && f.Log != nil && best.Last.Compare(f.Survey.Slots[f.Survey.Winner].Last) > 0
+	return f == nil || f.Log == nil || best.Last.Compare(f.last()) > 0 // or its parcel would be the best
+}
+
+// lacks returns the hash slots for which a group may take copies. With empty disks, that is all that it claims.
+func (g *GroupPlan) lacks() []keyspace.Range {
+	if g.hasEntries() {
+		return g.Missing
+	}
+	return g.claims()
 }
 
 // holdersFor returns the other groups from whose processes a group would take copies, if it got every parcel that it could.
@@ -168,7 +198,7 @@ func (p *Plan) salvage(g *GroupPlan, founded []*GroupPlan) {
 		isGone := c.Saved == "" && !isOwn(c) && slices.Contains(founded, p.partOf(c.Group))
 		return isGone || !p.canSalvage(g, c)
 	})
-	for _, s := range choose(usable, lacking) {
+	for _, s := range choose(usable, g.lacks()) {
 		if isOwn(s.From) && p.mayRedo(&g.Finding) { // the founding needs nothing brought
 			g.Carried = keyspace.Select(lacking, func(hashSlot int) bool { return keyspace.Contains(s.HashSlots, hashSlot) })
 		} else {
@@ -214,16 +244,31 @@ func (p *Plan) mayHaveLater(g *GroupPlan, lacking []keyspace.Range, usable []*Co
 // mayHideCopies reports whether a group's disks may have old copies that the plan knows nothing of.
 func (p *Plan) mayHideCopies(g *owners.Group) bool {
 	f := p.findingOf(g.Number)
+	isSavedBefore := func(era uint64) bool {
+		return slices.ContainsFunc(p.Saved, func(c Copy) bool { return c.Group == g.Number && c.Last.Term < era })
+	}
 	switch {
-	case f.isSound(), p.hasRead(g.Number), slices.ContainsFunc(p.Saved, func(c Copy) bool { return c.Group == g.Number }):
+	case f.isSound(), p.hasRead(g.Number):
 		return false
 	case g.Number >= len(p.Fleet) || g.Closed:
-		return g.Ownership != nil
+		return g.Ownership != nil && !isSavedBefore(math.MaxUint64)
 	}
 	seen := p.Fleet[g.Number]
-	// Its aliases wait for every group to serve. So this shows a recovery in the same outage, which may have set copies aside.
-	isJustRecovered := slices.ContainsFunc(seen.Unrepaired(), func(r session.Recovery) bool { return r.Group == g.Number })
-	return isJustRecovered || !seen.Health.Serving() && seen.Health != admin.Unformed
+	if r := justRecovered(seen); r != nil { // which may have set copies aside
+		return !isSavedBefore(r.Era)
+	}
+	return !seen.Health.Serving() && seen.Health != admin.Unformed && !isSavedBefore(math.MaxUint64)
+}
+
+// LaterSaved returns the last entry of the latest file that has more of a group's own log than its disks do, or zero.
+// Only empty disks take such a copy, since nothing shows that a file continues a log.
+func (p *Plan) LaterSaved(g *GroupPlan) (last storage.EntryID) {
+	for _, c := range p.Saved {
+		if g.Lossy && g.last().Index > 0 && c.Group == g.Group.Number && c.Last.Compare(g.last()) > 0 && c.Last.Compare(last) > 0 {
+			last = c.Last
+		}
+	}
+	return last
 }
 
 // neededBy returns the stopped groups outside the plan that may lack sessions which a group would set aside, and which no file has.

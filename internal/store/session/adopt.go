@@ -26,7 +26,7 @@ const redoLevel = 6
 // salvaged pieces have of it. The frozen ones are packed again, empty if need be. Adopt reports whether it has dropped any session or reservation.
 func (s *Store) Adopt(want *keyspace.Ownership, carried []keyspace.Range, salvaged [][]byte) (gaveUp bool) {
 	ms, first := &s.moves, want.Map.FirstGroups()
-	if ms.ownership == nil && want.Group < first && len(want.Map.Moved()) == 0 && want.Bar == (keyspace.Bar{}) && want.Deed == nil {
+	if ms.ownership == nil && want.Group < first && len(want.Map.Moved()) == 0 && want.Bar == (keyspace.Bar{}) && want.Deed == nil && len(salvaged) == 0 {
 		return false // without a map, no op has to look its hash slot up
 	}
 	s.FinishPacking()
@@ -38,7 +38,11 @@ func (s *Store) Adopt(want *keyspace.Ownership, carried []keyspace.Range, salvag
 	losses := want.Losses(had).Without(carried)
 	gaveUp = s.removeRows(func(hashSlot int) bool { return keyspace.Contains(losses.Deleted, hashSlot) })
 	ms.tenures.restart(losses.Missing)
-	s.loadSalvaged(salvaged, losses.Missing)
+	empty := losses.Missing
+	if s.Len() == 0 { // as with empty disks
+		empty = want.Claims()
+	}
+	s.loadSalvaged(salvaged, empty)
 
 	ms.outgoing, ms.incoming, s.absences = nil, nil, absences{} // a source that has a parcel sends it again
 	for _, m := range want.Frozen {

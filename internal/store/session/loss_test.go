@@ -230,6 +230,17 @@ func TestANewConsumerIsNotToldOfTheLossOfAnothersSubscription(t *testing.T) {
 	}
 }
 
+func TestALogFromATrialWithAsManyArrivalsHidesNoLostConsumer(t *testing.T) {
+	served, trial := storeThatNamesConsumers(), storeThatNamesConsumers()
+	subscribeToBoth(served, "lost")
+	subscribeToBoth(trial, "tried")
+	trial.AccountForConsumers(trial.LossCeiling(), served.LossCeiling(), served.KnownConsumers(), true, true)
+	for _, name := range []string{"new", "lost"} {
+		subscribeToBoth(trial, name)
+		expectMissed(t, trial, name, int64(bit(name == "lost")))
+	}
+}
+
 func TestTheWitnessesHearOfLostConsumersThatAParcelBrings(t *testing.T) {
 	everything := &keyspace.Move{FirstGroups: 1, Target: 1, HashSlots: []keyspace.Range{{Last: keyspace.HashSlots - 1, Group: 1, Epoch: 1}}}
 	source, target, old := storeThatNamesConsumers(), storeThatNamesConsumers(), storeThatNamesConsumers()

@@ -131,8 +131,8 @@ func (s *Store) AccountForConsumers(own, witnessed uint64, consumers string, los
 	case !losesWrites:
 	case !whole || witnessed >= maxArrivals:
 		*l = l.with(true, nil)
-	case own == 0 || own < witnessed:
-		*l = l.with(!known, marks)
+	default: // a log from a trial may count as many arrivals, and lack these all the same
+		*l = l.with(!known && (own == 0 || own < witnessed), marks)
 	}
 	if losesWrites || own < witnessed {
 		l.arrivals = max(l.arrivals, witnessed) + arrivalsLeap

@@ -67,7 +67,7 @@ func (a *dirScan) directory(d *Dir) error {
 	defer root.Close()
 	names, err := root.List()
 	for _, name := range names {
-		if err == nil && isSubdir(name) {
+		if err == nil && (d.Aside == "" && isSubdir(name) || d.Aside == name) {
 			err = a.subdirectory(d, root, name)
 			if isCorrupt(err) {
 				a.reportCorrupt(d, names, name, err)

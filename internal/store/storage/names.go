@@ -79,10 +79,16 @@ func isSubdir(name string) bool {
 	return len(name) == subdirDigits && strings.Trim(name, "0123456789abcdef") == ""
 }
 
+// IsAside reports whether name is that of a subdirectory which was set aside.
+func IsAside(name string) bool { return strings.HasSuffix(name, asideSuffix) && startsAsSubdir(name) }
+
+func startsAsSubdir(name string) bool {
+	return len(name) > subdirDigits && isSubdir(name[:subdirDigits])
+}
+
 // isLeftover reports whether name is that of a half-made or half-removed subdirectory.
 func isLeftover(name string) bool {
-	return (strings.HasSuffix(name, newSuffix) || strings.HasSuffix(name, goneSuffix)) &&
-		len(name) > subdirDigits && isSubdir(name[:subdirDigits])
+	return (strings.HasSuffix(name, newSuffix) || strings.HasSuffix(name, goneSuffix)) && startsAsSubdir(name)
 }
 
 // logOffset is a point between two records of a series.
