@@ -20,7 +20,19 @@ var salvageMutants = []mutant{
 		{"store/session/export.go", "e.appendParcels(e.appendReplies(buf))", "e.appendReplies(buf)"},
 	}},
 	{"salvage: a group that has just been recovered hides no copy", "TestNoPlanGivesUpACopyWithoutSayingSo", []edit{
-		{salvagePlan, "return isJustRecovered ||", "return isJustRecovered && false ||"},
+		{salvagePlan, "return !isSavedBefore(r.Era)", "return false"},
+	}},
+	{"salvage: a file from after a recovery stands for what that set aside", "TestALogThatWasSavedAfterItsRecoveryStandsForNoCopy", []edit{
+		{salvagePlan, "isSavedBefore(r.Era)", "isSavedBefore(math.MaxUint64)"},
+	}},
+	{"salvage: a recovered source's parcel is always the best", "TestASavedLogGoesBeforeTheParcelOfASourceThatWasRecoveredOnLess", []edit{
+		{salvagePlan, "c.Last.Compare(parcels.Last) <= 0", "true"},
+	}},
+	{"salvage: empty disks make a move again", "TestNoMoveIsMadeAgainFromEmptyDisks", []edit{
+		{"operate/rescue/redo.go", " || !source.hasEntries()", ""},
+	}},
+	{"salvage: empty disks take only what has moved", "TestAGroupWithEmptyDisksTakesItsOwnSavedLog", []edit{
+		{"store/session/adopt.go", "empty = want.Claims()", ""},
 	}},
 	{"salvage: a copy is set aside in silence", "TestNoPlanGivesUpACopyWithoutSayingSo", []edit{
 		{"operate/rescue/redo.go", "g.NeededBy = p.neededBy(g)", "_ = g"},
