@@ -96,7 +96,7 @@ Nothing has been changed. To keep them, start those groups' voters on their disk
   %s
 For a group that is retired or cannot start, run this where each of its disks is, and bring the folders here:
   muster salvage --data DISK --to FOLDER
-For one that has been recovered since, DISK is a folder that ends in .aside, in a voter's directory.
+For one that has been recovered since, give each voter's directory: the command names the .aside folder that one of them has.
 On Kubernetes use --to - and --salvaged -, with kubectl exec -i, and read a volume from a pod that mounts it: see docs/operate/salvage.md.
 Then plan again, with one --salvaged for each folder:
   %s

@@ -83,9 +83,13 @@ func TestARollbackWithARebuiltWitnessKeepsAMovesSessions(t *testing.T) {
 		f := rolledBack(t)
 		f.recover(0)
 		var current, aside string
+		var disks []string
+		for _, p := range f.voters[0] {
+			disks = append(disks, "--data", p.Data)
+		}
 		f.Await("a salvage names that log", func() error {
 			current = filepath.Join(f.EmptyDir(), "saved")
-			out, _ := f.Run("salvage", "--data", f.voters[0][0].Data, "--to", current)
+			out, _ := f.Run("salvage", append(disks, "--to", current)...)
 			aside = regexp.MustCompile(`\S+\.aside`).FindString(out)
 			return rig.Says(out, "Not read:")
 		})

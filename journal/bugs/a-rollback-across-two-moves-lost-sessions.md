@@ -49,3 +49,14 @@ A group with empty disks that got hash slots in a shrink now needs the flag, sin
 
 **Test.** In the simulator `TestARollbackDuringASecondMoveKeepsTheOnlySessions`, `TestAGroupThatIsBeingRetiredGetsItsSessionsBack`, `TestNoPlanGivesUpACopyWithoutSayingSo` and the others of their file. The scripts became `TestARollbackWithARebuiltWitnessKeepsAMovesSessions`,
 `TestARollbackAcrossAShrinkKeepsTheRetiredGroupsSessionsAndAHealthyGroupsLaterWrites` and `TestAnInterruptedRecoveryOfAnExchangeKeepsHashSlotsThatMovedTwice`. `spec/salvage.pml` has the order of the foundings.
+
+### What a new tester (a model) found
+
+| loss | cause | fix |
+|---|---|---|
+| A source was recovered alone, on empty or older disks. Its parcel then beat a file that had more | A serving source's parcel always ranked first | After a recovery in the same outage it ranks as the log that this went on from, which its roster shows |
+| The plan said "Moved again" of a parcel from empty disks, and asked for no other disks | An empty log claims its first hash slots | It sends nothing again |
+| A group with empty disks ignored its own saved log | For the same reason it lacked nothing | It takes copies of all that it claims. One with an older log still does not, since a file may be of another history, and the plan says "Not used" |
+| "Not salvaged" named a recovered group's disks, but `--data` read only their new log, and that file ended the refusal | Nothing read an `.aside` folder | `--data` names and reads those, and only a file from before the recovery counts |
+
+The tests are `TestASavedLogGoesBeforeTheParcelOfASourceThatWasRecoveredOnLess` and the three after it, and a case of `TestARollbackWithARebuiltWitnessKeepsAMovesSessions`.

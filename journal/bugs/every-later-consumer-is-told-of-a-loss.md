@@ -42,9 +42,16 @@ The group must tell a consumer whose confirmed subscription was lost. So it can 
 | The backup is of another formation | It subscribed there, after the backup. This fleet never heard of it |
 | The backup is by an earlier release | As above: its manifest is the same whichever formation it is of |
 | The group or a witness is below level 7 | The record has only the count, and a new consumer in its place gives the same count |
-| The set has over 1,024 names | A record is bounded, so some two sets give the same record. The number is a choice |
-| A second loss comes before a new era's second note | Its first note raised the count, and had no names, since its sender had yet to be invited |
 
-The last is not forced: a witness could refuse that first note. We did not build that, because a sender that can name nobody would then need another answer, and a mistake there would stop the group.
+Two more cases are not forced, and so are [known issues](../../docs/known-issues.md#other-bugs-that-have-no-test-yet).
+
+| case | what would close it |
+|---|---|
+| The set has over 1,024 names (`TestMoreLostConsumersThanARecordHoldsAreAllTold`) | Some bound is needed, but a filter in the same bytes would still spare most new consumers |
+| A loss comes between a leader's first two notes, and the first raised the count. It had no names, since its sender had yet to be invited | A witness could refuse that note. We did not build that, because a sender that can name nobody would then need another answer, and a mistake there would stop the group |
+
+**Second reader** (a model). The proof holds for the four cases of the first table. The limit also had the other two, and gave the last only for a new era, though every new leader must be invited. Both have moved.
+I found one consumer that was lost and not told. The names were used only if the log counted fewer arrivals than the records, and a trial's disks can count as many of their own. They are now always used (`TestALogFromATrialWithAsManyArrivalsHidesNoLostConsumer`).
+That tells a name once if it unsubscribed after the group's last arrival, and returns after a loss. Below level 7 there are no names, and such a trial still hides the consumer.
 
 **Test.** `TestARecoverTellsJustTheConsumersThatItHasLost`, `TestARestoreInPlaceTellsJustTheConsumersThatItHasLost`, `TestAWitnessOfTheLastReleaseIsSentNoConsumers`, and on real processes `TestARestoreOverEmptyDisksTellsJustTheConsumerThatItHasLost`. The model is `spec/consumers.pml`.

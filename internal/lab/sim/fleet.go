@@ -40,6 +40,8 @@ type Fleet struct {
 	served map[int]keyspace.Range
 	// rolledBack is set once a witness has gone beyond the limits. Nothing more is then promised of hash slots.
 	rolledBack bool
+	// awaitedAgain are the hash slots, with their owners and epochs, that some plan has had moved again.
+	awaitedAgain []keyspace.Range
 	// residents is how many of them have been created.
 	residents int
 	// transits are the moves that each group had under way at its last commit.

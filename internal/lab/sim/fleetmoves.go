@@ -35,6 +35,14 @@ func hashSlotOf(key []byte) keyspace.Range {
 	return keyspace.Range{First: keyspace.HashSlot(key), Last: keyspace.HashSlot(key)}
 }
 
+// awaitsAgain reports whether a process of a move's source has yet to get back some of its hash slots, which a recover has had sent again.
+func (f *Fleet) awaitsAgain(p *Process, m *keyspace.Move) bool {
+	return slices.ContainsFunc(f.awaitedAgain, func(r keyspace.Range) bool {
+		return r.Group == m.Source && m.Overlaps(&keyspace.Move{HashSlots: []keyspace.Range{r}}) &&
+			p.voter.Sessions().OwnershipIn(m.FirstGroups, m.Source).Map.IsBehind(r)
+	})
+}
+
 // Instruct gives an order to a process of its source, and calls then with the stage, if it gets one.
 func (f *Fleet) Instruct(m *keyspace.Move, then func(keyspace.Stage)) {
 	p := f.leaderOrAny(f.Groups[m.Source])
@@ -42,9 +50,10 @@ func (f *Fleet) Instruct(m *keyspace.Move, then func(keyspace.Stage)) {
 		f.After(ms, func() { then(keyspace.Draining) })
 		return
 	}
+	isEarly := p.up() && f.awaitsAgain(p, m)
 	p.world.Send(p, session.MoveOp(session.Freeze, m), timeout, func(reply Reply) {
 		isRival := func(other *keyspace.Move) bool { return areRivals(m, other) }
-		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !slices.ContainsFunc(f.ordered, isRival) {
+		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !isEarly && !slices.ContainsFunc(f.ordered, isRival) {
 			f.Fail("conflict", "%v says that the move of %v contradicts what it knows", p, m.HashSlots)
 		}
 		if reply.Stage == keyspace.Frozen && p.up() {

@@ -76,6 +76,9 @@ func (f *Fleet) accepts(part *rescue.GroupPlan) bool {
 	if namesWitness || part.Ownership == nil {
 		return !namesWitness
 	}
+	for _, k := range part.Keeps {
+		f.awaitedAgain = append(f.awaitedAgain, k.Keep.HashSlots...)
+	}
 	f.tally["recover: hash slots listed as emptied"] += keyspace.Count(part.Deleted) + keyspace.Count(part.Missing)
 	empty := keyspace.Select(part.Ownership.Claims(), func(hashSlot int) bool {
 		for _, s := range part.Salvaged {

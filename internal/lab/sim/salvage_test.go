@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -12,10 +13,10 @@ import (
 )
 
 // stillHas insists that a group serves a session which it has been brought.
-func stillHas(f *Fleet, group int, key string) {
-	var reply Reply
+func stillHas(f *Fleet, group int, key string) (reply Reply) {
 	f.Await("the owner answers", func() bool { reply = answerOf(f, group, get(key)); return reply.Refusal == nil })
 	f.Require(key+" is still there", reply.Status == session.OK)
+	return reply
 }
 
 func carryOut(f *Fleet, plan *rescue.Plan) {
@@ -141,8 +142,11 @@ func TestNoEraBeginsWithoutTheSessionsThatItsOrderNames(t *testing.T) {
 }
 
 // rollBackAnExchange leaves group 0 owning "ue", and group 1 "other", while each one's disks have the other's session.
-func rollBackAnExchange(f *Fleet, then func()) {
+// What it returns insists that both are back as they were, and that at most one has a new version.
+func rollBackAnExchange(f *Fleet, then func()) (keepsBothSides func()) {
 	save(f.World, "other")
+	keys := []string{"ue", "other"}
+	before := []session.Result{f.Do(get(keys[0])), f.Do(get(keys[1]))}
 	moveTo(f, 1)
 	f.Run(second)
 	rollBackAcross(f, func() {
@@ -150,54 +154,58 @@ func rollBackAnExchange(f *Fleet, then func()) {
 		f.Finish(f.Sign(1, hashSlotOf([]byte("other"))))
 		then()
 	})
-}
-
-func keepsBothSides(f *Fleet) {
-	f.Await("every parcel has arrived", func() bool { return len(f.awaitCensus().Frozen) == 0 })
-	servedBy(f, 0)
-	stillHas(f, 0, "ue")
-	stillHas(f, 1, "other")
+	return func() {
+		f.Await("every parcel has arrived", func() bool { return len(f.awaitCensus().Frozen) == 0 })
+		servedBy(f, 0)
+		keptVersion := false
+		for group, key := range keys {
+			now := stillHas(f, group, key)
+			f.Require(key+" has its value", bytes.Equal(now.Value, before[group].Value))
+			keptVersion = keptVersion || now.Version == before[group].Version
+		}
+		f.Require("one side has its version", keptVersion)
+	}
 }
 
 func TestARollbackAcrossAnExchangeOfHashSlotsKeepsBothSidesSessions(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, _ func()) {
-		rollBackAnExchange(f, func() {})
+		keepsBothSides := rollBackAnExchange(f, func() {})
 		recoverAllLosingNoHashSlot(f)
-		keepsBothSides(f)
+		keepsBothSides()
 	})
 }
 
 func TestTheNextPlanFinishesAnInterruptedExchange(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, _ func()) {
-		rollBackAnExchange(f, func() {})
+		keepsBothSides := rollBackAnExchange(f, func() {})
 		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
 		awaitPart(f, plan, plan.Stages[0][0])
 		f.Recover(f.Groups[1])
-		keepsBothSides(f)
+		keepsBothSides()
 	})
 }
 
 func TestAnInterruptedExchangeLosesNothingThoughItsFirstGroupStopsAgain(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, _ func()) {
-		rollBackAnExchange(f, func() {})
+		keepsBothSides := rollBackAnExchange(f, func() {})
 		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
 		awaitPart(f, plan, plan.Stages[0][0])
 		f.Run(second)
 		f.Destroy(f.World, f.BackUp())
 		staysLatched(f.World)
 		recoverAllLosingNoHashSlot(f)
-		keepsBothSides(f)
+		keepsBothSides()
 	})
 }
 
 func TestAHashSlotHasOneOwnerThoughAnExchangeIsCutShortByBetterDisks(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, _ func()) {
 		var better [roster.Slots]*Directory
-		rollBackAnExchange(f, func() { f.Run(second); better = f.Groups[1].BackUp() })
+		keepsBothSides := rollBackAnExchange(f, func() { f.Run(second); better = f.Groups[1].BackUp() })
 		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
 		awaitPart(f, plan, plan.Stages[0][0])
 		f.Disaster(f.Groups[1], better)
-		keepsBothSides(f)
+		keepsBothSides()
 		requireLapsed(f, plan.Stages[1][0])
 	})
 }
@@ -309,5 +317,17 @@ func TestALogThatWasSavedAfterItsRecoveryStandsForNoCopy(t *testing.T) {
 		e.Saved = f.Salvage(rescue.Finding{Group: f.look()})
 		f.Require("the plan still asks for what was set aside", rescue.NewPlan(f.operator(), e, false).GivesUpCopies())
 		f.Recover(f.Groups[1])
+	})
+}
+
+func TestAPlanSaysWhenOnlyAnEarlierReleaseKeepsItFromACopy(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAcross(f, func() { moveTo(f, 1); bar(f) })
+		e := examineAll(f)
+		f.Require("this release needs no upgrade", !rescue.NewPlan(f.operator(), e, false).Groups[1].AwaitsBuild)
+		e.Found[1].Group.Slots[0].Status.FeatureLevel = session.SalvageLevel - 1
+		plan := rescue.NewPlan(f.operator(), e, false)
+		f.Require("the plan is refused, and says why", plan.GivesUpCopies() && plan.Groups[1].AwaitsBuild)
+		recoverAllLosingNoHashSlot(f)
 	})
 }

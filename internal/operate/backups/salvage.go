@@ -106,9 +106,13 @@ func PrintUnread(p admin.Printer, paths []string) {
 	for _, path := range paths {
 		entries, _ := os.ReadDir(path) // it has just been read
 		for _, e := range entries {
-			if storage.IsAside(e.Name()) {
-				p.Printf("  %s an earlier log was set aside there. To save it too, run this again with another --to, and --data %s\n",
-					p.Alarm("Not read:"), admin.ShellWord(filepath.Join(path, e.Name())))
+			if !storage.IsAside(e.Name()) {
+				continue
+			}
+			aside := filepath.Join(path, e.Name())
+			if logs, err := logsIn(aside); err == nil {
+				p.Printf("  %s a log to entry %d of term %d was set aside. To save it too, run this again with another --to, and only --data %s\n",
+					p.Alarm("Not read:"), logs[0].log.Last.Index, logs[0].log.Last.Term, admin.ShellWord(aside))
 			}
 		}
 	}

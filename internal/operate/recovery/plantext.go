@@ -120,6 +120,13 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 	for _, s := range g.Salvaged {
 		printSalvaged(p, s)
 	}
+	if len(g.Salvaged) > 0 {
+		p.Printf("  That also brings back the sessions, fenced owners and consumers that have been removed since. See OWNER.FENCES afterwards.\n")
+	}
+	if g.AwaitsBuild {
+		p.Printf("  %s there is a copy for this group, which an earlier release cannot bring. Start the voters of the latched groups, "+
+			"and of the witnesses, on this release, and plan again. The upgrade need not be finished.\n", p.Alarm("Upgrade first:"))
+	}
 	for _, gone := range g.Deleted {
 		p.Printf("  %s hash slots %d-%d, with %s from before they last moved.\n",
 			p.Alarm("Deleted:"), gone.First, gone.Last, admin.Count(g.Log.SessionsIn(gone), "session"))

@@ -75,6 +75,8 @@ type GroupPlan struct {
 	Salvaged []Salvage
 	// Forgone are the groups whose disks may have later copies of hash slots that it lacks. NeededBy are those that may lack what it deletes.
 	Forgone, NeededBy []int
+	// AwaitsBuild means that it could take some copy, but for a process of an earlier release.
+	AwaitsBuild bool
 	// Redo comes before its [Recovery]. It and sendsAgain are for a move that is made again. See redo.go.
 	Redo
 	sendsAgain bool

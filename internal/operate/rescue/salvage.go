@@ -206,6 +206,9 @@ func (p *Plan) salvage(g *GroupPlan, founded []*GroupPlan) {
 		}
 		g.Losses = g.Without(s.HashSlots)
 	}
+	g.AwaitsBuild = slices.ContainsFunc(choose(p.known, g.lacks()), func(s Salvage) bool {
+		return !slices.Contains(usable, s.From) && !p.canSalvage(g, s.From)
+	})
 	g.Forgone = p.mayHaveLater(g, lacking, usable)
 }
 

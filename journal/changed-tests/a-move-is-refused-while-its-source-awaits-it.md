@@ -1,0 +1,8 @@
+# The referee lets a source refuse a move whose hash slots it awaits again
+
+Seed 9101050 of `TestRandomMoves` failed with "contradicts what it knows". Both groups of a finished move had gone back, and `recover` made that move again. An order to move one of those hash slots onward, which was planned from the records,
+reached the target 20 ms after its founding, and before the parcel. It refused, and changed nothing. That is right: it had no sessions to freeze, and `muster move` says that the move was overtaken.
+
+The referee took every such refusal for a fault. It now excuses one only if an accepted plan has that group await those hash slots, and the process has yet to get them. The seed then passes every other check.
+
+**Second reader.** None yet.
