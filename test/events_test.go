@@ -4,6 +4,8 @@ package test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -41,6 +43,29 @@ func TestARestoreKeepsTimersSelectionsAndFencedOwners(t *testing.T) {
 		s.Await("the owner is still fenced", func() error {
 			return rig.Says(fmt.Sprint(s.do("SESSION.CREATE", fmt.Sprint(i), "dead", "v").Err()), "FENCED")
 		})
+	}
+}
+
+func TestARestoreIntoAFleetThatWasFormedAgainTellsALostConsumer(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, rig.Options{Groups: 1})
+	folder := s.backUp()
+	must(t, s.do("EVENTS.SUBSCRIBE", "any", "lost", "DELETED").Err())
+	all := slices.Concat(s.all(), slices.Concat(s.Witnesses...))
+	rig.Kill(all...)
+	s.WipeDisks(all...)
+	for _, name := range []string{"formed", "served", "bundle"} { // as in a copy of the folder from before it was formed
+		must(t, os.RemoveAll(filepath.Join(s.Config.Dir, name)))
+	}
+	rig.RestartAll(all)
+	s.MustRun("form")
+	s.AwaitReady(all...)
+	s.restore(folder)
+	s.Await("it subscribes", func() error { return s.do("EVENTS.SUBSCRIBE", "any", "lost", "DELETED").Err() })
+	page, err := s.do("EVENTS.READ", "any", "lost").Slice()
+	must(t, err)
+	if page[1] != int64(1) {
+		t.Errorf("it has missed %v", page[1])
 	}
 }
 

@@ -31,14 +31,13 @@ func (c *salvageCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("nothing was salvaged: %w", err)
 	}
 	backups.PrintSalvage(printer(), b)
-	backups.PrintUnread(printer(), c.Data)
 	fmt.Printf("Keep it until every group serves, and give it to each `muster recover` as --salvaged %s.\n", admin.ShellWord(c.To))
 	return nil
 }
 
 func (c *salvageCmd) save(ctx context.Context, options backups.BackupOptions) (*backup.Backup, error) {
 	if len(c.Data) > 0 {
-		return backups.SalvageDisks(ctx, c.Data, options) // whoever runs this can read those sessions already
+		return backups.SalvageDisks(ctx, printer(), c.Data, options) // whoever runs this can read those sessions already
 	}
 	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, "salvage")
 	if err != nil {

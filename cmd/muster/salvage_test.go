@@ -3,6 +3,7 @@
 package main_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -178,4 +179,19 @@ func TestAnInterruptedRecoveryOfAnExchangeKeepsHashSlotsThatMovedTwice(t *testin
 	})
 	f.recoverKeepingCopies("--all")
 	f.expectLossOf()
+}
+
+func TestASalvageSaysThatADiskIsDamaged(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{})
+	f.AwaitCaughtUp(f.voters[0]...)
+	rig.Kill(f.voters[0]...)
+	disk := f.voters[0][0].Data
+	segments, err := filepath.Glob(filepath.Join(disk, "*", "*.open"))
+	must(t, err)
+	for _, path := range segments {
+		log, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.WriteFile(path, bytes.ReplaceAll(log, []byte("witness-1"), []byte("witness-x")), 0o600))
+	}
+	wantText(t, f.MustRun("salvage", "--data", disk, "--to", filepath.Join(f.EmptyDir(), "saved")), "Damaged:")
 }

@@ -58,5 +58,7 @@ A group with empty disks that got hash slots in a shrink now needs the flag, sin
 | The plan said "Moved again" of a parcel from empty disks, and asked for no other disks | An empty log claims its first hash slots | It sends nothing again |
 | A group with empty disks ignored its own saved log | For the same reason it lacked nothing | It takes copies of all that it claims. One with an older log still does not, since a file may be of another history, and the plan says "Not used" |
 | "Not salvaged" named a recovered group's disks, but `--data` read only their new log, and that file ended the refusal | Nothing read an `.aside` folder | `--data` names and reads those, and only a file from before the recovery counts |
+| With voters of `edbca18c` the advice went in a circle, and only `--give-up-copies` left it | The plan dropped their copies in silence | It says "Upgrade first" |
+| A damaged disk gave a shorter log, and a lifted fence came back, both unannounced | Nothing printed them | Both commands now say so. The fence still comes back, since the owner's log may be the older |
 
 The tests are `TestASavedLogGoesBeforeTheParcelOfASourceThatWasRecoveredOnLess` and the three after it, and a case of `TestARollbackWithARebuiltWitnessKeepsAMovesSessions`.

@@ -60,13 +60,15 @@ func Salvage(ctx context.Context, c *admin.Client, o BackupOptions) (*backup.Bac
 }
 
 // SalvageDisks saves the latest log of each group that has one in some data directories. It needs no fleet, and writes nothing to those.
-func SalvageDisks(ctx context.Context, paths []string, o BackupOptions) (*backup.Backup, error) {
+// It says what it has left unread.
+func SalvageDisks(ctx context.Context, p admin.Printer, paths []string, o BackupOptions) (*backup.Backup, error) {
 	var logs []storedLog
 	for _, path := range paths {
 		found, err := logsIn(path)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+		printUnread(p, path, found)
 		logs = append(logs, found...)
 	}
 	slices.SortFunc(logs, func(a, b storedLog) int { return cmp.Or(a.Group-b.Group, b.log.Last.Compare(a.log.Last)) })
@@ -101,19 +103,22 @@ func openDisk(path string, id storage.Identity) *storage.Dir {
 	return disk
 }
 
-// PrintUnread names the logs that were set aside in some data directories.
-func PrintUnread(p admin.Printer, paths []string) {
-	for _, path := range paths {
-		entries, _ := os.ReadDir(path) // it has just been read
-		for _, e := range entries {
-			if !storage.IsAside(e.Name()) {
-				continue
-			}
-			aside := filepath.Join(path, e.Name())
-			if logs, err := logsIn(aside); err == nil {
-				p.Printf("  %s a log to entry %d of term %d was set aside. To save it too, run this again with another --to, and only --data %s\n",
-					p.Alarm("Not read:"), logs[0].log.Last.Index, logs[0].log.Last.Term, admin.ShellWord(aside))
-			}
+// printUnread writes what a data directory may have beyond its logs.
+func printUnread(p admin.Printer, path string, found []storedLog) {
+	for _, l := range found {
+		if l.log.Damaged {
+			p.Printf("%s %s may have had writes after entry %d. Read another voter's disk too.\n", p.Alarm("Damaged:"), path, l.log.Last.Index)
+		}
+	}
+	entries, _ := os.ReadDir(path) // it has just been read
+	for _, e := range entries {
+		if !storage.IsAside(e.Name()) {
+			continue
+		}
+		aside := filepath.Join(path, e.Name())
+		if logs, err := logsIn(aside); err == nil {
+			p.Printf("%s a log to entry %d of term %d was set aside. To save it too, run this again with another --to, and only --data %s\n",
+				p.Alarm("Not read:"), logs[0].log.Last.Index, logs[0].log.Last.Term, admin.ShellWord(aside))
 		}
 	}
 }
