@@ -203,8 +203,8 @@ func TestABarredCopyWhoseFilesAreDeletedCountsAsEmpty(t *testing.T) {
 	})
 }
 
-func TestOpenBugACopyWhoseRefusalARecoverGaveUpSaysOnlyThatItWaits(t *testing.T) {
-	showsOpenBug(t, "it is kept out, and names neither grounds nor a remedy", func(w *World) bool {
+func TestACopyWhoseRefusalARecoverGaveUpSaysThatItIsRefused(t *testing.T) {
+	scenario(t, func(w *World) {
 		five := atRestWithWitnesses(w, 2)
 		backups := backUpAll(five)
 		twin := five[4].Twin(backups[4])
@@ -215,6 +215,8 @@ func TestOpenBugACopyWhoseRefusalARecoverGaveUpSaysOnlyThatItWaits(t *testing.T)
 		latched(w, five[0], "the witnesses have recorded")
 		recoverGroup(w, five[0])
 		restart(&twin)
-		return !w.Within(20*second, twin.keptOut) && twin.Is(voter.Waiting)()
+		w.Await("it says that it is refused", twin.Is(voter.Refused))
+		w.Replace(twin)
+		seated(w, twin)
 	})
 }
