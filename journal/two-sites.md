@@ -36,7 +36,7 @@ With it, no plan of 100 lists a loss, whether the east is destroyed or only cut 
 - **A fixed wait would fail for ever on slow western disks,** for a write too large for a tail. The wait grows with the far voters' last lag, but by a bounded factor each time, since an outage says little of the disks.
 - **`site lose` gave no stand-in to a group with two slots left,** and no other command can give a host a slot's certificate. So there was no way out of either zone's loss. It also gave none to a group with four voters, though one of those was its last far voter.
 - Of 2,500 seeds of `TestRandomInTwoSites`, none broke a promise. Seed 1846 failed the referee's new check of each base, which had filed an acknowledgement under no era, since its sender resigned in the same turn.
-- Seed 1403, and seed 312 of an earlier search, end with copies of absent slots that say `waiting`, though the group serves. Both do the same with the rule turned off as the faults end, and [other runs fail that demand too](moves.md). The cause has not been found.
+- Seed 1403, and seed 312 of an earlier search, end with copies of absent slots that say `waiting`, though the group serves. For seed 1403 the cause was [an older bug](bugs/three-finds-of-the-last-search.md), now fixed. [A tester's run](runs/two-zones.md) found five more faults.
 
 ## The cost
 - The loss of either zone stops every group until an operator acts. [No design avoids that](../docs/limits.md#two-zones).

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -78,6 +79,21 @@ func TestEachOfTwoZonesReturnsOnItsOwnDisksAfterTheOtherHasGoneOn(t *testing.T) 
 			s.PowerOn(s.In(zone)...)
 			s.bringBack(zone)
 		}
+	})
+}
+
+// Two voters of each group run on, and would wait for the west for ever. The east's fourth host halves the stand-ins that a group needs.
+func TestTheSecondOfTwoZonesIsLostWhileAHostOfTheFirstRestarts(t *testing.T) {
+	play(t, 2, append([]string{"east"}, twoZones...), func(s *scene) {
+		restarted := s.Config.HostAt(s.Config.Addr(0, s.Config.Preference(0)[0])).Name
+		if !slices.Contains(s.In("east"), restarted) {
+			restarted = s.In("east")[0]
+		}
+		s.PowerOff(append([]string{restarted}, s.In("west")...)...)
+		s.PowerOn(restarted)
+		s.doWithout("west")
+		s.PowerOn(s.In("west")...)
+		s.bringBack("west")
 	})
 }
 

@@ -253,12 +253,31 @@ func (c *Config) pinnedZoneAt(host string) string {
 	return ""
 }
 
+func (c *Config) runsInPods() bool {
+	return len(c.Voters) > 0 && strings.HasSuffix(HostOf(c.Voters[0][0]), ".svc")
+}
+
+// HasUnpinnedPods reports whether Kubernetes chooses the voters' zones.
+func (c *Config) HasUnpinnedPods() bool { return c.runsInPods() && len(c.PodZones) == 0 }
+
+// ErrUnpinned is for such a fleet in two zones.
+var ErrUnpinned = errors.New("the pods run in two zones and are not pinned to them, so a zone's loss could lose saved writes: " +
+	"finish any upgrade, name both zones under pod_zones in fleet.toml, and replace the pods, as docs/operate/kubernetes.md says")
+
+// CheckPinned returns that error if a cluster has said that the pods are in two zones.
+func (c *Config) CheckPinned() error {
+	if c.HasUnpinnedPods() && len(c.Zones) == 2 {
+		return ErrUnpinned
+	}
+	return nil
+}
+
 func (c *Config) checkPodZones() error {
 	switch z := c.PodZones; {
 	case len(z) == 0:
 	case len(z) != 2 || z[0] == z[1] || slices.Contains(z, ""):
 		return fmt.Errorf(`pod_zones is %q: it must name two zones, as in ["east", "west"]`, z)
-	case !strings.HasSuffix(HostOf(c.Voters[0][0]), ".svc"):
+	case !c.runsInPods():
 		return errors.New("pod_zones is only for Kubernetes: on hosts, list them under zones")
 	}
 	return nil

@@ -99,7 +99,7 @@ func TestTheLargerOfTwoZonesSavesNoWriteThatTheSmallerHasNotHeardOf(t *testing.T
 		w.Run(100 * ms) // for the receipts that are on their way
 		saved := false
 		w.sendUntilAnswered(&session.Op{Kind: session.Set, Key: []byte("held"), ID: w.newID()}, false, func(r Reply) { saved = r.Status == session.OK })
-		w.Throughout(15*second, "the write is not saved", func() bool { return !saved })
+		w.Throughout(patience, "the write is not saved", func() bool { return !saved })
 		resume(smaller...)
 		w.Await("it is saved", func() bool { return saved })
 	})

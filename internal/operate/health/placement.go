@@ -38,13 +38,17 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 		return Unknown, nil
 	} else if isCrossed {
 		problems = in.crossing(x)
+	} else if len(zones) == 2 && in.Config.HasUnpinnedPods() && slices.ContainsFunc(in.Groups, hasMajorityZone) {
+		problems = []admin.Problem{{Group: admin.WholeFleet, Health: admin.Degraded, What: fleet.ErrUnpinned.Error()}}
 	}
+	// A pod may have moved to a node that no zone lists, and one that is down does not say where it is.
+	knowsZones := !in.Config.IsScheduled() && (!in.Config.HasUnpinnedPods() || len(in.Config.Zones) > 2)
 	for _, g := range in.everyGroup() {
 		found := crowding(g, "host", func(p admin.Process) string { return p.Machine })
-		if len(found) == 0 && !isCrossed && len(zones) > 1 && !in.Config.IsScheduled() { // a pod may have moved to a node that no zone lists
+		if len(found) == 0 && !isCrossed && len(zones) > 1 && knowsZones {
 			found = crowding(g, "zone", func(p admin.Process) string { return p.Zone })
 		}
-		if len(found) > 0 && !isCrossed && len(zones) == 2 {
+		if len(found) > 0 && !isCrossed && len(zones) == 2 && knowsZones {
 			found[0].Advice = "Add a host in a third zone, with `muster host add`, and run `muster rebalance`."
 			found[0].Many.Advice = found[0].Advice
 		}
@@ -56,6 +60,12 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 		return Unknown, in.entangledWitnesses()
 	}
 	return Passed, in.entangledWitnesses()
+}
+
+func hasMajorityZone(g *admin.Group) bool {
+	return slices.ContainsFunc(g.Slots[:], func(p admin.Process) bool {
+		return p.Zone != "" && g.CountSlots(func(q admin.Process) bool { return q.Zone == p.Zone }) > fleet.Spare
+	})
 }
 
 // entangledWitnesses is only advice, since each witness survives the loss of a host or a zone by itself.

@@ -81,6 +81,9 @@ func (r *Rollout) Run(ctx context.Context) error {
 		fmt.Fprintf(r.Out, "%d of %d  replaced %s of %v\n", i+1, len(waves), admin.Count(replaced, "pod"), wave)
 	}
 	fmt.Fprintln(r.Out, "Done.")
+	if now, err := ReadCluster(ctx, r.Fleet); err == nil && now.config.CheckPinned() != nil { // a rollout needs no right to list nodes
+		fmt.Fprintf(r.Out, "But %v.\n", fleet.ErrUnpinned)
+	}
 	return nil
 }
 

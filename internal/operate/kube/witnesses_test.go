@@ -127,3 +127,20 @@ func TestPodsInTwoZonesArePinnedAndAStandInLeavesALostOne(t *testing.T) {
 		t.Errorf("the stand-in is pinned to %s", zone)
 	}
 }
+
+func TestPodsThatMayBeInTwoZonesByChanceAreFoundOut(t *testing.T) {
+	f, err := fleet.Init(t.TempDir(), withWitnesses(1))
+	check(t, err)
+	data, _ := decodeBoth(t, f, Options{LooseZones: true})
+	if env := data.pod("g0-s0").Containers[0].Env; !slices.ContainsFunc(env, func(v core.EnvVar) bool {
+		return v.Name == "MUSTER_ZONE" && v.ValueFrom.FieldRef.FieldPath == "metadata.labels['"+zoneLabel+"']"
+	}) {
+		t.Errorf("a pod is not told its zone: %v", env)
+	}
+	for second, want := range map[string]error{"east": nil, "west": fleet.ErrUnpinned} {
+		c := seeing(t, &Cluster{config: f, namespace: "core"}, nodeIn("n1", "east"), nodeIn("n2", second), podOn("g0-s0-0", "n1"), podOn("g0-s4-0", "n2"))
+		if err := c.config.CheckPinned(); err != want {
+			t.Errorf("pods in east and %s gave %v", second, err)
+		}
+	}
+}

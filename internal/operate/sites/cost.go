@@ -82,6 +82,8 @@ func (l *Layout) CheckSpread() error {
 		}):
 		case x.Has(c.Site):
 			return fmt.Errorf("the fleet's two zones are not crossed, so the loss of one could lose saved writes: `muster status` says what to do")
+		case c.Majorities != (Count{}) && l.Unpinned != nil:
+			return l.Unpinned
 		case c.Majorities != (Count{}):
 			return fmt.Errorf("%s has a majority of the voters of %v, so its loss could lose saved writes: "+
 				"spread the hosts over three zones or more, and run `muster rebalance`", c.Site, c.Majorities)

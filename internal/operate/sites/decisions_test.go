@@ -350,3 +350,37 @@ func TestAGroupThatHasLostAFarVoterGetsAnother(t *testing.T) {
 		}
 	}
 }
+
+// Two of its voters in the east run on, and the third has restarted.
+func TestAGroupThatHasNoRecordAndHasNotLatchedIsGivenItsStandIns(t *testing.T) {
+	l := inTwoZones(t).darken("west", false)
+	g := l.Groups[len(l.Groups)-1]
+	g.Condition, g.LacksRecord = Stopped, true
+	l = l.lose("west")
+	for range fleet.Spare {
+		step, err := l.NextAfterLoss(g)
+		if err != nil || step.Action != Wake {
+			t.Fatalf("got %+v and %v", step, err)
+		}
+		g.Slots[step.Slot].Second.Activity = Claiming
+	}
+	g.Condition = Latched
+	_, err := l.NextAfterLoss(g)
+	wantError(t, err, "muster recover --all")
+}
+
+func TestTheLastZoneIsNotLost(t *testing.T) {
+	l := inTwoZones(t).with("west", fleet.Lost).darken("east", true)
+	wantError(t, l.CheckLoss("east"), "restore a backup")
+}
+
+func TestNoStandInIsSeatedWhileItsGroupHasNoWitness(t *testing.T) {
+	l := inTwoZones(t).darken("west", false).lose("west")
+	g := l.Groups[len(l.Groups)-1]
+	for condition, want := range map[Condition]Action{Stopped: Nothing, Serving: Seat} {
+		l.Groups[0].Condition, l.Groups[1].Condition = condition, condition
+		if step, err := l.NextAfterLoss(g); step.Action != want {
+			t.Errorf("with witnesses in condition %d, got %d and %v", condition, step.Action, err)
+		}
+	}
+}

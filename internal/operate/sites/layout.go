@@ -16,6 +16,8 @@ type Layout struct {
 	Sites  fleet.Sites
 	// Crossing is set in a fleet of two zones.
 	Crossing fleet.Crossing
+	// Unpinned is an error if its pods are in two zones by chance.
+	Unpinned error
 	// Groups has the witnesses first.
 	Groups []*Group
 
@@ -36,7 +38,7 @@ type Group struct {
 	Witnesses []int
 	Slots     [fleet.Slots]Slot
 	Condition Condition
-	// LacksRecord means that it has latched on a record that is lost or in doubt.
+	// LacksRecord means that it has stopped, and a record of it is lost or in doubt.
 	LacksRecord bool
 	// Behind is an error if it has a voter that is not up to date.
 	Behind error

@@ -33,7 +33,7 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 			kept = append(kept, g)
 		}
 		g.Condition, g.Behind = conditionOf(seen), seen.CheckUpToDate()
-		g.LacksRecord = g.Condition == Latched && slices.ContainsFunc(seen.Running(), func(p admin.Process) bool {
+		g.LacksRecord = g.Condition < Electing && slices.ContainsFunc(seen.Running(), func(p admin.Process) bool {
 			return slices.Contains(p.Status.Doubts, evidence.RecordLost)
 		})
 		for _, p := range seen.Running() {

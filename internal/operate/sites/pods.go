@@ -67,7 +67,7 @@ func (p *Pods) Layout(context.Context) (*Layout, *fleet.Config, error) {
 		}
 	}
 	c := p.config
-	l := &Layout{Sites: c.Sites, Crossing: c.Crossing(), Groups: groupsIn(c)}
+	l := &Layout{Sites: c.Sites, Crossing: c.Crossing(), Unpinned: c.CheckPinned(), Groups: groupsIn(c)}
 	for _, node := range slices.Compact(slices.Sorted(maps.Values(p.cluster.Nodes))) {
 		l.Places = append(l.Places, Place{fleet.Host{Name: node, Zone: c.ZoneOf(node)}, true, true})
 	}

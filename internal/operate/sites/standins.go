@@ -34,7 +34,11 @@ func (l *Layout) CheckLoss(site string) error {
 			left++
 		}
 	}
+	after := l.with(site, fleet.Lost)
 	switch {
+	case l.hasLostOneOfTwo() && !slices.ContainsFunc(l.Places, func(p Place) bool { return after.Sites.Of(p.Host) != fleet.Lost }):
+		return admin.Permanent(fmt.Errorf("every host outside %s is lost too, and has no write since then: "+
+			"bring %[1]s back, or restore a backup to a new fleet", site))
 	case doomed != nil && answers:
 		return fmt.Errorf("processes answer in %s, and %v has fewer than three outside it: check the name", site, doomed)
 	case left == 0:
@@ -51,7 +55,8 @@ func (l *Layout) isAllHeard() bool {
 }
 
 // StandIns plans the processes that make up for the lost sites. A group gets them until it could do without any one
-// place, which as a rule takes four voters. A witness that has stopped gets one in each lost slot, since its roll call needs all five.
+// place, which as a rule takes four voters. A witness that has stopped gets one in each lost slot, since its roll call needs all five,
+// and so does a group that awaits its lost voters.
 // A group with fewer than three slots left gets none, since only `muster recover` can help it, unless one of two zones is lost.
 func (l *Layout) StandIns() (planned []StandIn) {
 	p := placer{Layout: l, load: map[string]int{}, heard: map[string]bool{}, kept: map[int][]fleet.Host{}}
@@ -64,7 +69,7 @@ func (l *Layout) StandIns() (planned []StandIn) {
 		}
 	}
 	for _, g := range l.Groups {
-		needsAll := witness.Is(g.Number) && g.Condition < Electing
+		needsAll := witness.Is(g.Number) && g.Condition < Electing || g.awaitsLostVoters()
 		for slot, s := range g.Slots {
 			kept := p.kept[g.Number]
 			// Or the group could not spare the place of its other far voter.

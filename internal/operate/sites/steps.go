@@ -3,6 +3,7 @@ package sites
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
@@ -56,10 +57,15 @@ func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
 		return l.nextToRestart(g)
 	} else if g.Condition < Electing && g.count(func(s Slot) bool { return l.isLost(s.Home) }) >= roster.Quorum && l.hasLostOneOfTwo() {
 		return l.nextToTakeOver(g)
+	} else if g.awaitsLostVoters() {
+		if step, err := l.nextToWake(g); step.Action != Nothing || err != nil {
+			return step, err
+		}
+		return Step{}, errNotServing(g)
 	} else if g.LacksRecord {
 		return Step{}, admin.Permanent(fmt.Errorf("no witness can vouch for the disks of %v, and maybe of others. "+
 			"`muster recover --all` shows what a restart could lose. After that, run this again", g))
-	} else if g.Condition != Serving {
+	} else if g.Condition != Serving || l.lacksWitness(g) {
 		return Step{}, errNotServing(g)
 	}
 	var wait error
@@ -99,6 +105,17 @@ func (l *Layout) nextToTakeOver(g *Group) (Step, error) {
 	}
 	return Step{}, admin.Permanent(fmt.Errorf("%v has lost its majority with that zone, and maybe others have. "+
 		"`muster recover --all` shows whether the other zone has every write. After that, run this again", g))
+}
+
+// awaitsLostVoters reports whether a group needs a recovery, and has not latched since its silent
+// voters could still make a majority with its live ones. It latches once other processes answer in their slots.
+func (g *Group) awaitsLostVoters() bool { return g.LacksRecord && g.Condition == Stopped }
+
+// lacksWitness reports whether all of a group's witnesses have stopped. An idle leader may not have noticed, but could seat nobody.
+func (l *Layout) lacksWitness(g *Group) bool {
+	return len(g.Witnesses) > 0 && !slices.ContainsFunc(l.Groups, func(w *Group) bool {
+		return slices.Contains(g.Witnesses, w.Number) && w.Condition >= Electing
+	})
 }
 
 // nextToWake names the next process that stands by.

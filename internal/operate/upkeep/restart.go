@@ -60,6 +60,9 @@ func PlanRestart(ctx context.Context, c *admin.Client) (hosts []HostRestart, err
 			case len(slots)-onHost[name] < roster.Quorum:
 				return nil, fmt.Errorf("%s would stop with %s, since its other voters are lost: run `%s` again, or add a host first",
 					witness.GroupName(g.Number), name, c.Command("site lose", "%s", c.Config.Sites.That(fleet.Lost)[0]))
+			case hasEveryFarVoter(c, g, name):
+				return nil, fmt.Errorf("%s has all the voters of %s in its second zone, so that group would stop with it: "+
+					"return the lost hosts first, or if that will do, stop and start its `muster up`", name, witness.GroupName(g.Number))
 			case !p.Status.Supervised:
 				return nil, fmt.Errorf("the voter at %s cannot restart its host, since it "+
 					"was not started by `muster up`: restart the hosts by hand, as "+
@@ -78,6 +81,16 @@ func PlanRestart(ctx context.Context, c *admin.Client) (hosts []HostRestart, err
 // slotsInService leaves out the slots at lost sites. A group counts as whole if all the others serve.
 func slotsInService(c *admin.Client, g *admin.Group) []admin.Process {
 	return slices.DeleteFunc(slices.Clone(g.Slots[:]), func(p admin.Process) bool { return c.Config.IsLost(fleet.HostOf(p.Addr)) })
+}
+
+// hasEveryFarVoter reports whether a group's answers wait for its second site, and no voter serves there but on one host.
+func hasEveryFarVoter(c *admin.Client, g *admin.Group, host string) bool {
+	isFar := c.Config.FarSite(g.Number)
+	if isFar == nil {
+		return false
+	}
+	far := slices.DeleteFunc(slices.Clone(g.Slots[:]), func(p admin.Process) bool { return !p.Serves() || !isFar(p.Status.Self) })
+	return len(far) > 0 && !slices.ContainsFunc(far, func(p admin.Process) bool { return fleet.HostOf(p.Addr) != host })
 }
 
 // Restart has a host's `muster up` start afresh, provided that the host's groups are whole, and that nothing else has
@@ -164,7 +177,7 @@ func checkWhole(c *admin.Client, groups []*admin.Group, h HostRestart, started m
 				voters = append(voters, p)
 			}
 		}
-		if g.CountSlots(func(p admin.Process) bool { return p.Serves() && fleet.HostOf(p.Addr) != h.Host }) < roster.Quorum {
+		if g.CountSlots(func(p admin.Process) bool { return p.Serves() && fleet.HostOf(p.Addr) != h.Host }) < roster.Quorum || hasEveryFarVoter(c, g, h.Host) {
 			return nil, fmt.Errorf("%s would stop with %s", witness.GroupName(g.Number), h.Host)
 		}
 	}
