@@ -17,7 +17,7 @@ No run lost a saved write, gave a wrong answer or had two sides serve.
 | the west is lost while the only eastern host that has the last writes is down | `site lose` waits for that host, whose log wins |
 | the east is destroyed under writes of 100 bytes to 500 KB, with 20 ms between the zones, and no other load | all 73 saved writes are there |
 | 1,500 seeds of `TestRandomInTwoSites` | all pass |
-| `restart` in one zone, beside two followers whose links carry 16 of the 24 Mbit/s that the group writes | it waits, and no write takes over 0.6 s |
+| `restart` in one zone, beside two followers whose links carry 16 of the 24 Mbit/s that the group writes | it waits, and no write takes over 0.6 s. With fast links it goes ahead |
 
 `backup`, `move`, `resize`, `form` and `recover` were read for [the race of the aliases' repair](../bugs/a-repair-misses-hash-slots-that-move-while-it-looks.md). None has it: a backup checks each cut's hash slots, and the others decide from the records.
 

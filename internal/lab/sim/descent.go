@@ -91,7 +91,7 @@ func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
 		if !c.Answered || c.group != r.world || !r.gaveUp(r.roster.Founding().Name(), c.at) {
 			kept = append(kept, c)
 		} else if c.Op.Kind.Writes() && (slices.ContainsFunc(r.history, holdsIt) || inFoundersLog() || r.mayHaveAdopted(c.Op.ID)) {
-			kept = append(kept, &Call{Op: c.Op, began: c.began, toldFence: c.Fence})
+			kept = append(kept, &Call{Op: c.Op, began: c.began, toldFence: c.Fence, toldVersion: c.Version})
 		}
 	}
 	return kept

@@ -26,9 +26,9 @@ type Call struct {
 
 	began, ended time.Duration
 	origin
-	// toldFence is from an answer that a plan has given up. Its client may still quote it. The
-	// attempt that has survived may be an earlier one, whose fence nobody was told.
-	toldFence uint64
+	// toldFence and toldVersion are from an answer that a plan has given up. Its client may still quote them. The
+	// attempt that has survived may be an earlier one, whose stamp nobody was told.
+	toldFence, toldVersion uint64
 }
 
 func (c *Call) String() string {
@@ -127,7 +127,10 @@ func (m model) write(c *Call) (bool, model) {
 func linearizable(calls []*Call) bool {
 	for _, c := range calls {
 		if !c.Answered {
-			*c = Call{Op: c.Op, Fence: c.toldFence, toldFence: c.toldFence, began: c.began, ended: math.MaxInt64} // last of all is as good as never
+			*c = Call{
+				Op: c.Op, Fence: c.toldFence, Version: c.toldVersion, toldFence: c.toldFence, toldVersion: c.toldVersion,
+				began: c.began, ended: math.MaxInt64, // last of all is as good as never
+			}
 		}
 	}
 	byStart := func(a, b *Call) int { return cmp.Compare(a.began, b.began) }
@@ -177,7 +180,7 @@ func (m model) explains(open, later []*Call, tried map[deadEnd]bool) bool {
 			}
 			if !answered && c.toldFence != 0 {
 				untold := *c
-				untold.Fence = 0
+				untold.Fence, untold.Version = 0, 0
 				if ok, next := m.step(&untold); ok && next != m && next.explains(without(i), later, tried) {
 					return true
 				}
