@@ -309,17 +309,17 @@ func replySegments(v *voter) []string {
 	return names
 }
 
-// awaitReplySegments writes large values, which bring on snapshots, until each voter has two.
+// awaitReplySegments writes until each voter has two, of 65,536 replies each. Its large values bring on snapshots.
 func awaitReplySegments(vs []*voter) {
 	c, key := newCaller("app"), bulkKeyIn(vs[0].group, "ballast")
 	defer c.close()
 	if !await(patience, func() bool {
 		writes := [][]string{{"SET", key, noise[:1<<20]}}
-		for range 1000 {
+		for range 8000 {
 			writes = append(writes, []string{"ONCE", newID(), "INCR", key + "n"})
 		}
 		c.attempt(key, now()+resend, writes...)
-		sleep(0.3)
+		sleep(0.1)
 		return !slices.ContainsFunc(vs, func(v *voter) bool { return len(replySegments(v)) < 2 })
 	}) {
 		add(&rec.Skipped, "a spoiled reply segment, since a voter wrote fewer than two")
