@@ -82,6 +82,7 @@ func (f lossyFault) scenario() scenario {
 		plantStandingSessions()
 		for g := range w.groups {
 			createMortals(g)
+			every(0.01, writeTwins(g))
 			every(0.05, func() { useAlias(g) })
 		}
 		lister := newCaller("app")
@@ -94,6 +95,12 @@ func (f lossyFault) scenario() scenario {
 		sleep(3)
 		finish()
 		readMarkers()
+		recMu.Lock()
+		met := slices.ContainsFunc(rec.Silences, func(s Silence) bool { return s.Gone })
+		recMu.Unlock()
+		if !met && strings.HasPrefix(f.name, "every-") {
+			panic("no Go client met the loss, so none can show that it was told")
+		}
 	}}
 }
 
@@ -175,8 +182,15 @@ func rollBackAMoment(n int) func([]*voter, func(...int)) {
 			by := rawWay(newCaller("app"))
 			await(patience, func() bool { o.Value = fresh(); return perform(&lane{}, by, o)[0].settled() })
 		})
+		from, lift := now(), banUntilRecover(v)
 		revive(v...)
 		aid(v)
+		recMu.Lock()
+		recovered := rec.recoveredDuring(from, now())
+		recMu.Unlock()
+		if recovered { // or else it may serve at once, and no loss is excused
+			lift()
+		}
 	}
 }
 

@@ -338,7 +338,7 @@ func (c *program) exchange(seconds float64, commands ...[]string) []any {
 	go c.conn.send(seconds, stripped...)
 	replies := c.receive(len(commands))
 	for _, r := range replies {
-		expect(p(82), r == unheard || !turnedAway(r) && word(r) != "UNKNOWN" && !unseen(r) && !slices.ContainsFunc(items(r), unseen), "the proxy replied %v", r)
+		expect(p(82), r == unheard || !turnedAway(r) && word(r) != "UNKNOWN" && word(r) != "TOOLATE" && !unseen(r) && !slices.ContainsFunc(items(r), unseen), "the proxy replied %v", r)
 	}
 	if replies[len(replies)-1] == unheard {
 		c.hangUp()

@@ -12,7 +12,7 @@ func thirdOfAWitness() {
 	vs := votersOn(witnessHosts[0])
 	stop(syscall.SIGTERM, vs...)
 	revive(vs...)
-	settle(p(4), vs...)
+	settleWithin(30, p(4), vs...)
 	powerOn()
 }
 
@@ -21,7 +21,7 @@ func darkAfterPowerCut() {
 	others := without(everyHost(), witnessHosts[4])
 	last := powerOff(witnessHosts[4])
 	powerOff(others...)()
-	settle(p(4), votersOn(others...)...)
+	settleWithin(30, p(4), votersOn(others...)...)
 	last()
 }
 

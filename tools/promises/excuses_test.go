@@ -51,6 +51,18 @@ func TestAKeyThatALossCoversIsJudgedAfterIt(t *testing.T) {
 	}
 }
 
+func TestAFenceMustGrowEvenWhileALossIsBeingMended(t *testing.T) {
+	expectVerdict(t, "it is used again", &Record{Groups: 1, Losses: []Loss{{From: 0.025, To: 1, Groups: []int{0}}}, Plans: []Plan{{}}, Ops: []Op{
+		at(10, 20, Op{Verb: "create", Value: "1", GotVersion: 10, GotFence: 10}), at(30, 40, Op{Verb: "create", Value: "2", GotVersion: 20, GotFence: 10}),
+	}}, 37)
+}
+
+func TestTheDefaultWindowOfIDsExcusesNothingForTwoMinutes(t *testing.T) {
+	expectVerdict(t, "TOOLATE inside it", &Record{LongIDs: true, LateIDs: []LateID{{At: 119}}}, 114)
+	expectVerdict(t, "TOOLATE after it", &Record{LongIDs: true, LateIDs: []LateID{{At: 120}}}, 0)
+	expectVerdict(t, "an early ErrUnknown", &Record{LongIDs: true, Doubts: []Doubt{{To: 80}}}, 120)
+}
+
 func TestOnlyAMarkerThatAPlanListedMayBeGone(t *testing.T) {
 	plans := plansIn("Group 0 would seat these five\n  Could be lost: any write after entry 7 of term 3: why.\n" +
 		"Witness 1 would seat these five\n  Could be lost: every session.\n" +

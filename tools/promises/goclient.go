@@ -170,7 +170,7 @@ func outOfTime(ctx context.Context) bool {
 }
 
 // lifeOfID is the fewest seconds after which the Go client gives up on a command. It reads its group's log time a little late.
-const lifeOfID = window*5/6 - 10 - 1
+func (r *Record) lifeOfID() float64 { return r.idWindow()*5/6 - 10 - 1 }
 
 // A Doubt is one call that ended in ErrUnknown. First is when its write was first tried.
 type Doubt struct {
@@ -184,7 +184,7 @@ func (v *verdict) judgeDoubts() {
 
 	for _, d := range v.Doubts {
 		recovered := len(v.Losses) > 0 || slices.ContainsFunc(v.Orders, func(o Order) bool { return o.recovers() && o.during(d.First, d.To) })
-		caused := d.Lost || d.OutOfTime || d.To-d.From >= lifeOfID || strings.Contains(d.Text, "TOOLATE") ||
+		caused := d.Lost || d.OutOfTime || d.To-d.From >= v.lifeOfID() || strings.Contains(d.Text, "TOOLATE") ||
 			recovered && strings.Contains(d.Text, "recovered or restored")
 		v.rule(p(120), caused && !d.Read, "a call ended in ErrUnknown, with time left or as a read: %+v", d)
 	}

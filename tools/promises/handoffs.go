@@ -69,7 +69,7 @@ func pauseThreeLeaders(float64) {
 		sleep(3)
 		turn.Unlock()
 		countFault("pause for 40 s in a handoff")
-		settle(p(6, 16, 183), heir)
+		settleWithin(30, p(6, 16, 183), heir)
 		lift := ban(p(3, 6, 16, 179), "its slot had been handed on", old)
 		readEach()
 		var later []Op
@@ -95,6 +95,7 @@ func pauseThreeLeaders(float64) {
 		kill(old)
 		seat(heir)
 	})
+	settleWithin(30, p(6, 34), everyVoter()...)
 	finish()
 }
 

@@ -19,6 +19,14 @@ type LateID struct {
 // idsAhead is by how many seconds an ID's date may be ahead of a leader's clock. A recover must refuse those too.
 const idsAhead = 5
 
+// idWindow is for how many seconds the fleet had to remember an ID. Clients go by the least, which is always safe.
+func (r *Record) idWindow() float64 {
+	if r.LongIDs {
+		return 120
+	}
+	return window
+}
+
 // newID returns a dated ID.
 func newID() string { return fmt.Sprint(time.Now().UnixMilli(), "-", serials.Add(1)) }
 
@@ -74,6 +82,6 @@ func (v *verdict) judgeLateIDs() {
 		recovered := slices.ContainsFunc(v.Orders, func(o Order) bool {
 			return (o.recovers() || o.confirms("restore")) && o.during(id.Born-idsAhead, id.At)
 		})
-		v.rule(p(40, 114), id.At-id.Born >= window || recovered, "a write of %s got TOOLATE at %.3fs, though its ID was from %.3fs", id.Key, id.At, id.Born)
+		v.rule(p(40, 114), id.At-id.Born >= v.idWindow() || recovered, "a write of %s got TOOLATE at %.3fs, though its ID was from %.3fs", id.Key, id.At, id.Born)
 	}
 }

@@ -124,17 +124,17 @@ func (v *verdict) judgeAround(l *Loss, ops []*Op) {
 	}
 }
 
-// judgeSessionAfter requires that versions and fences go on growing, and judges the session from its first create after a loss.
+// judgeSessionAfter requires that versions and fences go on growing through a loss, and judges the session from its first create after that.
 func (v *verdict) judgeSessionAfter(l *Loss, ops []*Op) {
 	var first *Op
 	for _, o := range ops {
-		if o.Outcome != "ok" || o.isRead() || o.From <= l.To {
+		if o.Outcome != "ok" || o.isRead() || o.To < l.From {
 			continue
 		}
 		v.rule(p(37), !slices.ContainsFunc(ops, func(old *Op) bool {
 			return old.To < o.From && (old.GotVersion >= o.GotVersion || (o.Verb == "create" || o.Verb == "handover") && old.GotFence >= o.GotFence)
 		}), "%v has a version or a fence that was used before", o)
-		if o.Verb == "create" && (first == nil || o.GotVersion < first.GotVersion) {
+		if o.Verb == "create" && o.From > l.To && (first == nil || o.GotVersion < first.GotVersion) {
 			first = o
 		}
 	}
@@ -171,6 +171,9 @@ func writeMarkers() (read func()) {
 		})
 	}
 	return func() {
+		if !slices.ContainsFunc(markers, func(m Marker) bool { return m.Index != 0 }) {
+			panic("no marker has an entry, so none can be compared with a plan")
+		}
 		spread(len(markers), func(c *caller, i int) {
 			m := markers[i]
 			m.Kept = c.insist(patience, m.Key, "GET", m.Key) == "value"
@@ -263,14 +266,18 @@ func countAndRead(key string) (step func()) {
 	return func() {
 		ctx, cancel := briefly()
 		defer cancel()
+		read := Op{Key: key, Verb: "get", From: now()}
 		s, err := store.Get(ctx, key)
+		read.translate(ctx, "", err)
 		if err == nil || errors.Is(err, client.ErrNotFound) {
 			n := atoi(string(s.Value))
 			if n < saved {
 				add(&rec.Silences, Silence{Key: key, Saved: now(), Gone: true, Told: told, Excused: mayHaveLost(key, -1)})
 			}
 			saved, told = min(saved, n), false
-			if _, _, err = store.Put(ctx, key, fmt.Append(nil, n+1), map[bool]client.Option{true: client.IfAbsent(), false: client.IfVersion(s.Version)}[err != nil]); err == nil {
+			write := Op{Key: key, Verb: "put", From: now()}
+			_, _, err = store.Put(ctx, key, fmt.Append(nil, n+1), map[bool]client.Option{true: client.IfAbsent(), false: client.IfVersion(s.Version)}[err != nil])
+			if write.translate(ctx, "", err); err == nil {
 				saved = n + 1
 			}
 		}

@@ -215,7 +215,7 @@ func changingMachines(seconds float64) {
 		e = append(e, &machine{ip: ip})
 	}
 	wideLoad()
-	together(func() { e.harm(); e.harm() }, func() { e.upgradeTo(w.muster); persist(p(94), "rotate", "routes") })
+	together(func() { e.harm(); e.harm() }, func() { e.upgradeTo(w.muster, persist); persist(p(94), "rotate", "routes") })
 	keys, second, third, size := []string{"routes", "hints", "certificates"}, anotherFolder("second"), anotherFolder("third"), 2
 	defer meanwhile(1, func() { watchHomes() })()
 	stop := meanwhile(3, e.change, tryToRotatePassword,

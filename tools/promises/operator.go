@@ -160,6 +160,12 @@ func recoverAll() bool {
 	return err == nil
 }
 
+// once requires that a command succeeds at its first try.
+func once(promises []int, args ...string) bool {
+	out, err := w.operateIn(w.folder, 200, args...)
+	return expect(promises, err == nil, "muster %v failed: %s", args, out)
+}
+
 func persist(promises []int, args ...string) bool { return persistIn(w.folder, promises, args...) }
 
 // persistIn kills a command twice at random, and then repeats it until it succeeds.

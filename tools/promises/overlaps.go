@@ -282,7 +282,11 @@ func rage(seconds float64, common, rare []overlap, next chore) {
 		tasks := []func(){
 			func() { sleep(end - now()); calm.Store(false); hushed.Store(false) }, // a shrink waits for the consumers
 			func() {
-				if f := next(); f != nil {
+				f := next()
+				for ; f == nil && now() < end; f = next() { // a chore that leaves nothing for afterwards fills the round
+					sleep(0.1)
+				}
+				if f != nil {
 					afterwards = f
 				}
 			},
@@ -315,10 +319,12 @@ func sortOut() bool {
 	for range aftermath.harmed.Range {
 		harmed = true
 	}
+	seconds := float64(patience)
 	if aftermath.harmed.Clear(); harmed {
 		replaceRefused()
+		seconds = 30
 	}
-	if !settle(p(4, 11, 20, 22, 25, 34, 198, 216, 217), everyVoter()...) {
+	if !settleWithin(seconds, p(4, 11, 20, 22, 25, 34, 198, 216, 217), everyVoter()...) {
 		aidAll()
 	}
 	return allReady(addrs(everyVoter()))
@@ -378,5 +384,5 @@ func hostsBack() {
 	rest()
 	sleep(draw(0.0, 4))
 	last()
-	replaceRefused()
+	aftermath.harmed.Store("hosts", true)
 }

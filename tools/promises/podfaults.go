@@ -11,7 +11,12 @@ import (
 
 // podFaults may run in all groups and witnesses at once. Each slot has two hosts, which share its name.
 func podFaults() []fault {
-	return append(named(plainFaults, "kill one or two", "pause one or two", "deafen the leader"), []fault{
+	return append(named(plainFaults, "kill one or two", "pause one or two"), []fault{
+		{"deafen the leader until it gives up on its writes", func(v []*voter) {
+			v = leading(v)
+			defer w.filter(dropping(ips(v[1:]), ips(v[:1])))()
+			sleep(4)
+		}},
 		{"kill three to five at once", afterRollCall(func(v []*voter) {
 			dead := v[:3+w.rng.IntN(3)]
 			if kill(dead...); isManual() {
@@ -20,7 +25,12 @@ func podFaults() []fault {
 				revive(dead...)
 			}
 		})},
-		{"kill at random, amid handoffs and roll calls", afterRollCall(named(plainFaults, "kill at random")[0].run)},
+		{"kill at random, amid handoffs and roll calls", afterRollCall(func(v []*voter) {
+			for range 15 {
+				restart([]*voter{draw(v...)})
+				sleep(w.between(0, 0.7))
+			}
+		})},
 		{"kill five, start two and then a third", afterRollCall(startThree)},
 		{"kill five, restore two from slow copies", byOperator(restoreTwo(slowly))},
 		{"kill five, restore two from hard links", byOperator(restoreTwo(linked))},
@@ -187,7 +197,7 @@ func restoreTwo(how copier) func([]*voter) {
 func overloadAndStall(v []*voter) {
 	v = leading(v)
 	deep := func() {
-		c, ops, key := newCaller("app"), make([]Op, 3000), bulkKeyIn(v[0].group, "log")
+		c, ops, key := newCaller("app"), make([]Op, 6000), bulkKeyIn(v[0].group, "log")
 		defer c.close()
 		for i := range ops {
 			ops[i] = Op{Model: "log", Key: key, Verb: "push", Value: fresh()}
@@ -196,7 +206,7 @@ func overloadAndStall(v []*voter) {
 		perform(&lane{}, rawWay(c), ops...)
 	}
 	unordered := func() { flood(v[0], "auto") }
-	together(deep, deep, unordered, unordered, func() {
+	together(deep, deep, deep, deep, unordered, unordered, unordered, unordered, func() {
 		for range 4 {
 			thaw := freeze(v[1:4]...)
 			sleep(0.4)
@@ -286,7 +296,7 @@ func cloneAnswering(v []*voter) {
 	disk := quickly(v[0].disk)
 	before, heard, longestSilence, won := digests(disk), now(), 0.0, false
 	c := clone(v[0], disk)
-	decided := await(patience, func() bool {
+	decided := await(15, func() bool {
 		longestSilence = max(longestSilence, now()-heard)
 		if asked := now(); ready(v[0].addr) {
 			heard, longestSilence = asked, max(longestSilence, now()-heard)

@@ -29,6 +29,20 @@ var rollbackFaults = []fault{
 		settle(p(20, 122), v...)
 	}},
 	{"kill five while a witness is paused", func(v []*voter) { kill(v...); reviveWithoutAWitness(v) }},
+	{"start five recent backups, then the real disks", func(v []*voter) { goBackAndReturn(v, v, nil) }},
+	{"swap two disks, and swap them back", func(v []*voter) {
+		swap := func() {
+			kill(v[:2]...)
+			v[0].disk, v[1].disk = v[1].disk, v[0].disk
+			revive(v[:2]...)
+		}
+		swap()
+		lift := ban(p(9, 17, 186), "it had another voter's disk", v[:2]...)
+		sleep(5)
+		expect(p(13), served(v[0].group, 10), "group %d saved nothing for 10 s, with two disks swapped", v[0].group)
+		lift()
+		swap() // after which they need no operator
+	}},
 }
 
 // tryBackups requires a latch, and that it clears with no loss when the real disks come back.
@@ -53,7 +67,7 @@ func goBackAndReturn(all, back, away []*voter) {
 	revive(back...)
 	sleep(3)
 	thaw()
-	expectState(p(5, 21, 411), "recovery-required", "its disks had gone back", back[0])
+	expectStateWithin(20, p(5, 21, 411), "recovery-required", "its disks had gone back", back[0])
 	if w.rng.IntN(2) == 0 {
 		planFor(back) // only the plan
 	}
@@ -163,8 +177,10 @@ func expectHealth(after string) {
 	expect(p(111, 220, 221), err == nil, "after %s: %s", after, out)
 }
 
-func rebuildWitness(witness []*voter) {
-	wipe(shuffled(witness), 2+w.rng.IntN(4))
+func rebuildWitness(witness []*voter) { rebuildWiped(witness, 2+w.rng.IntN(4)) }
+
+func rebuildWiped(witness []*voter, disks int) {
+	wipe(shuffled(witness), disks)
 	revive(witness...)
 	expectAllServed(p(133, 135), 15, "a witness emptied")
 	aid(witness)
@@ -173,29 +189,34 @@ func rebuildWitness(witness []*voter) {
 
 // witnessTroubles end with a fleet that passes every check of status.
 var witnessTroubles = thenHealthy([]fault{
-	{"rebuild a witness", func([]*voter) { rebuildWitness(anyWitness()) }},
+	{"rebuild a witness from five empty disks", func([]*voter) { rebuildWiped(anyWitness(), 5) }},
 	{"rebuild both witnesses in turn", func([]*voter) {
 		rebuildWitness(w.witnesses[0])
 		expectHealth("a witness was rebuilt")
 		rebuildWitness(w.witnesses[1])
 	}},
 	{"rebuild a witness, while leaders are paused", func([]*voter) {
-		defer meanwhile(0, func() {
+		stop := meanwhile(0, func() {
 			defer freeze(lineUp(draw(w.seats...), true, 1)[0])()
 			sleep(w.between(0.2, 0.6))
-		})()
+		})
 		witness := anyWitness()
 		wipe(shuffled(witness), 2+w.rng.IntN(4))
 		revive(witness...)
 		aid(witness)
 		sleep(2)
+		stop()
+		expectAllServed(p(133, 135, 221), 15, "a witness rebuilt")
 	}},
 	{"rebuild a witness, and then start backups from before", func(v []*voter) {
 		real := rewindTogether(v, func() {
 			rebuildWitness(anyWitness())
 			expectHealth("a witness was rebuilt")
 		})
-		expectGroupLatch("its disks had gone back", v, func() { revive(v...) })
+		expectGroupLatch("its disks had gone back", v, func() {
+			revive(v...)
+			expectStateWithin(20, p(21, 220), "recovery-required", "its disks had gone back", v[0])
+		})
 		putBack(v, real)
 	}},
 	{"restart every group as a dropped witness returns", func(v []*voter) {

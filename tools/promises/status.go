@@ -86,12 +86,14 @@ func anyIn(state string, vs ...*voter) func() bool {
 }
 
 // settle requires that all these voters become ready, with no operator.
-func settle(promises []int, vs ...*voter) bool {
-	ok, why := await(patience, func() bool { return allReady(addrs(vs)) }), ""
+func settle(promises []int, vs ...*voter) bool { return settleWithin(patience, promises, vs...) }
+
+func settleWithin(seconds float64, promises []int, vs ...*voter) bool {
+	ok, why := await(seconds, func() bool { return allReady(addrs(vs)) }), ""
 	if !ok {
 		why = describe(addrs(vs))
 	}
-	return expect(promises, ok, "after %d s, not all were ready:%s", patience, why)
+	return expect(promises, ok, "after %.0f s, not all were ready:%s", seconds, why)
 }
 
 // ban records that these processes must give no result and not be ready, until it is lifted.
@@ -121,7 +123,11 @@ func banGroup(promises []int, why string, v []*voter) (lift func()) {
 }
 
 func expectState(promises []int, state, why string, vs ...*voter) bool {
-	reached, others := await(patience, anyIn(state, vs...)), ""
+	return expectStateWithin(patience, promises, state, why, vs...)
+}
+
+func expectStateWithin(seconds float64, promises []int, state, why string, vs ...*voter) bool {
+	reached, others := await(seconds, anyIn(state, vs...)), ""
 	if !reached {
 		others = describe(addrs(vs))
 	}

@@ -26,8 +26,8 @@ func anyBinary() string {
 	return w.muster
 }
 
-// upgradeTo installs a binary, and restarts the fleet on it with a command that is killed twice.
-func (e estate) upgradeTo(binary string) {
+// upgradeTo installs a binary, and restarts the fleet on it by running the command with once or with persist.
+func (e estate) upgradeTo(binary string, operate func([]int, ...string) bool) {
 	for _, m := range those(e, func(m *machine) bool { return m.member.Load() }) {
 		m.install(binary)
 	}
@@ -35,7 +35,7 @@ func (e estate) upgradeTo(binary string) {
 		panic("no voter can be seen to run the replaced binary")
 	}
 	countFault("upgrade")
-	persist(p(109, 170), "upgrade", "--watch=1s")
+	operate(p(109, 170), "upgrade", "--watch=1s")
 	old := onReplacedBinary()
 	expect(p(170), len(old) == 0, "upgrade had succeeded, but these ran the old binary: %q", old)
 }
@@ -62,16 +62,17 @@ func upgrade(float64) {
 		out, err := w.operate("status", "--wait", "60s")
 		expect(p(109, 111, 419), err == nil, "%s", out)
 	}
-	e.upgradeTo(w.checked)
+	e.upgradeTo(w.checked, once)
 	healthy()
 	out, _ := w.operate("status")
 	if expect(p(110), strings.Contains(out, "rollback open"), "the upgrade was not finished, but status offered no rollback: %s", out) {
-		e.upgradeTo(w.old)
+		e.upgradeTo(w.old, once)
 		healthy()
-		e.upgradeTo(w.checked)
+		e.upgradeTo(w.checked, persist)
+		healthy()
 	}
 	restartProxy(syscall.SIGTERM, "8s")
-	persist(p(109, 419), "upgrade", "--finish")
+	once(p(109, 419), "upgrade", "--finish")
 	healthy()
 	persist(p(104), "move", "--hash-slots", "1024-4095", "--to", "1")
 	sleep(3)
@@ -84,7 +85,7 @@ func mixed(seconds float64) {
 	wideLoad()
 	w.muster = w.checked
 	mixing.Store(true)
-	rage(seconds/3, append(plainOverlaps, powerCut), nil, noChore)
+	rage(seconds/2, append(plainOverlaps, powerCut), nil, noChore)
 	mixing.Store(false)
 	laggard := w.seats[0][0]
 	reinstall := func(vs ...*voter) {
@@ -95,6 +96,7 @@ func mixed(seconds float64) {
 	laggard.binary = w.old
 	for _, ip := range everyHost() {
 		reinstall(votersOn(ip)...)
+		once(p(111), "status", "--wait", "60s")
 	}
 	_, err := w.operate("upgrade", "--finish", "--force")
 	expect(p(110, 117), err != nil, "the upgrade was finished beside a voter of the last release")
@@ -103,7 +105,7 @@ func mixed(seconds float64) {
 	laggard.binary = ""
 	reinstall(laggard)
 	expectHealth("every voter had been upgraded")
-	together(func() { insist(p(109, 419), "upgrade", "--finish") }, func() { rage(seconds/3, append(plainOverlaps, powerCut), diskOverlaps, keepMoving) })
+	together(func() { persist(p(109, 419), "upgrade", "--finish") }, func() { rage(seconds/2, append(plainOverlaps, powerCut), diskOverlaps, keepMoving) })
 	insist(p(104), "move", "--finish")
 	finish()
 }
