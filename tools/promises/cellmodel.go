@@ -476,13 +476,13 @@ func (v *verdict) judgeRepeats() {
 	for _, r := range v.Repeats {
 		again, first := r.Again.any, r.Reply.any
 		promises, right := p(40, 239), true
-		if r.Age >= window {
+		if r.Age >= v.idWindow() {
 			promises = p(115)
 		}
 		failed, wroteNothing := earlierFailure(again)
 		switch {
 		case strings.Contains(fmt.Sprint(again), "TOOLATE"):
-			right = r.Age >= window || v.recoveredDuring(r.From-idsAhead, r.From+r.Age)
+			right = r.Age >= v.idWindow() || v.recoveredDuring(r.From-idsAhead, r.From+r.Age)
 		case len(r.Commands) == 1:
 			right = same(r.Commands[0], again, first)
 		case slices.ContainsFunc(r.Commands, isReadCommand):

@@ -43,7 +43,7 @@ func pods(s scenario, faults func(seconds float64)) scenario {
 
 // storms has three groups on seven hosts, and faults that overlap.
 func storms(s scenario, faults func(seconds float64)) scenario {
-	s.groups, s.hosts, s.wide, s.socket, s.longer = cmp.Or(s.groups, 3), cmp.Or(s.hosts, 7), true, true, 400
+	s.groups, s.hosts, s.wide, s.socket, s.endsDark, s.longer = cmp.Or(s.groups, 3), cmp.Or(s.hosts, 7), true, true, true, 400
 	s.stakes, s.due, s.run = append(s.stakes, 11), slices.Concat(s.due, wideDues), underWideLoad(faults)
 	return s
 }
@@ -55,13 +55,13 @@ func wideScenarios() []scenario {
 		pods(scenario{name: "pods", plain: true, due: slices.Concat(restored, copied, p(15, 20, 33))}, func(seconds float64) {
 			sideBySide(podFaults(), witnessPodFaults(), seconds, true, keepBackingUp)
 		}),
-		pods(scenario{name: "pods-manual", plain: true, flags: []string{"--roll-call", "manual"}, due: slices.Concat(restored, copied, p(26))}, func(seconds float64) {
+		pods(scenario{name: "pods-manual", plain: true, longIDs: true, flags: []string{"--roll-call", "manual"}, due: slices.Concat(restored, copied, p(26))}, func(seconds float64) {
 			sideBySide(slices.Concat(podFaults(), replyFaults), witnessPodFaults(), seconds, true, keepBackingUp)
 			oneByOne(rollbackFaults[2:3], noChore)
 		}),
 		pods(scenario{name: "pods-resizing", moving: true, stakes: p(102), due: slices.Concat(restored, copied, p(104))}, func(seconds float64) {
 			sideBySide(podFaults(), witnessPodFaults(), seconds, true, resizer.next)
-			oneByOne(slices.Concat(rollbackFaults[:3], rollbackFaults[8:], serviceFaults[2:5], witnessTroubles[:1]), keepMoving)
+			oneByOne(slices.Concat(rollbackFaults[:3], rollbackFaults[8:10], serviceFaults[2:5], witnessTroubles[:1]), keepMoving)
 		}),
 		pods(scenario{name: "pods-replies", plain: true, due: restored}, func(float64) { sideBySide(replyFaults, witnessPodFaults(), 0, true, keepBackingUp) }),
 		pods(scenario{name: "pods-rollbacks", plain: true, due: slices.Concat(restored, p(23, 24, 122))}, func(float64) { oneByOne(rollbackFaults, keepBackingUp) }),
@@ -73,11 +73,11 @@ func wideScenarios() []scenario {
 		}},
 		{name: "machines", groups: 2, hosts: firstMachines, wide: true, moving: true, machines: true, longer: 900, stakes: p(11, 102, 109),
 			due: slices.Concat(wideDues, restored, p(78, 101, 170)), run: changingMachines},
-		{name: "upgrade", groups: 3, hosts: 5, wide: true, moving: true, machines: true, apart: true, from: lastRelease, longer: 600, stakes: p(109, 110), due: slices.Concat(wideDues, p(170)), run: upgrade},
+		{name: "upgrade", groups: 3, hosts: 5, wide: true, moving: true, machines: true, apart: true, from: lastRelease, longer: 600, stakes: p(109, 110), due: slices.Concat(wideDues, restored, p(170)), run: upgrade},
 		{name: "upgrade-mixed", groups: 3, hosts: 7, wide: true, moving: true, from: lastRelease, longer: 400, stakes: p(11, 110), due: wideDues, run: mixed},
 		{name: "migrate", groups: 2, hosts: 10, from: lastWithoutWitnesses, stakes: p(148), run: migrate},
 		storms(scenario{name: "overlaps", pristine: true}, func(seconds float64) { rage(seconds, withPowerCuts, nil, noChore) }),
-		storms(scenario{name: "overlaps-long", pristine: true}, func(seconds float64) { longShare = 0.15; rage(seconds, withPowerCuts, nil, noChore) }),
+		storms(scenario{name: "overlaps-long", pristine: true, longIDs: true}, func(seconds float64) { longShare = 0.15; rage(seconds, withPowerCuts, nil, noChore) }),
 		storms(scenario{name: "overlaps-moves", pristine: true, moving: true, stakes: p(102)}, func(seconds float64) { rage(seconds, withPowerCuts, nil, keepMoving) }),
 		storms(scenario{name: "overlaps-resizes", groups: 2, moving: true, stakes: p(102)}, func(seconds float64) { rage(seconds, plainOverlaps, nil, resizer.next) }),
 		storms(scenario{name: "overlaps-disks", stakes: p(9, 12, 19)}, func(seconds float64) { rage(seconds, withPowerCuts, diskOverlaps, noChore) }),
@@ -94,13 +94,13 @@ func wideScenarios() []scenario {
 		storms(scenario{name: "witness-troubles", hosts: 5, apart: true, stakes: p(133)}, func(float64) { oneByOne(witnessTroubles, noChore) }),
 		storms(scenario{name: "witness-disks-ext4", hosts: 5, apart: true, ext4: true, stakes: p(133)}, func(float64) { oneByOne(witnessDiskTroubles, noChore) }),
 		storms(scenario{name: "hosts-back", hosts: 5, shared: true, stakes: p(12)}, func(seconds float64) {
-			for until := now() + seconds/2; now() < until; sleep(1.5) {
+			for until := now() + seconds; now() < until; sleep(1.5) {
 				if hostsBack(); !sortOut() {
 					return
 				}
 			}
 		}),
-		{name: "pause-40s-three-leaders", groups: 3, hosts: 7, wide: true, stakes: p(6), run: pauseThreeLeaders},
+		{name: "pause-40s-three-leaders", groups: 3, hosts: 7, wide: true, longIDs: true, endsDark: true, stakes: p(6), run: pauseThreeLeaders},
 		{name: "drain-hosts", groups: 18, hosts: 20, wide: true, longer: 200, stakes: p(7), run: drainHosts},
 		{name: "proxy", groups: 2, hosts: 10, named: true, plain: true, moving: true, stakes: p(11), due: p(81, 82, 83, 84, 85, 88), run: programs},
 		{name: "proxy-freezes", groups: 2, hosts: 10, named: true, plain: true, moving: true, stakes: p(11), due: p(81, 237), run: proxyFreezes},
