@@ -104,15 +104,17 @@ All names below are in `tools/promises`.
 
 ## What differs
 
+[A second reader](changed-tests/the-merge-of-the-outside-checkers.md) found more that had been eased, and put it back.
+
 - **Early timers.** The recorder set up to five clocks wrong and excused nothing, though promise 141 covers two. That probably raised its 13 unexplained alarms. The judge now excuses a timer or date that goes by the wall clock, only if three of its group's were wrong at once between its setting and its firing.
 - **Records.** A run that does not pass keeps its record, even after a panic. One alarm of the recorder was never explained, for lack of that.
-- **The window of IDs** is 30 s everywhere. Most fleets of the other two had the default of 120 s, which their runs seldom outlasted.
+- **The window of IDs** is 30 s in all but three scenarios. Most fleets of the other two had the default of 120 s, which their runs seldom outlasted.
 - **Passwords** are always on. The audit turned them off with TLS, and now only TLS is off.
 - **Faults come in rounds.** The audit's groups each went at their own pace. A repair of aliases therefore needs no excuse for another group's fault.
 - **Load.** A wide load makes about 3,000 calls a second, as `.ci/deep` had the audit do. The audit's default was ten times that, and `-ease` below 1 goes only part of the way.
-- **Not ported:** the recorder's `-no-ids` and `-control`, which only showed a limit or left a trigger out, the tests of the audit's own resending, and those that compared its checker with a simulation and an exhaustive search, which the judge now is.
+- **Not ported:** the recorder's `-no-ids` and `-control`, which only showed a limit or left a trigger out, the tests of the audit's own resending, and the one that compared its checker with a simulation.
 
 ## The loose scripts
 
-`journal/scripts` also had about a hundred testers' scripts, which nothing ran. `edbca18c` has them. By the known issues, three still showed a bug, though none was run again to see.
+`journal/scripts` also had about a hundred testers' scripts, which nothing ran. `edbca18c` has them. By the known issues, three still showed a bug, though none was run again until [the second reading](changed-tests/the-merge-of-the-outside-checkers.md), which found a fourth.
 Two moved to `test/openbugs`. The third, a rollback across a shrink, already had a script there.

@@ -20,3 +20,12 @@ The loss at 2,000 a second was not reproduced, before or after.
 **Cost.** A full store now refuses such a run of notices as a whole. Each is reported as lost, as before.
 
 **Test.** `udsf.TestALongChainIsParkedInAFewRounds`. It took 656 calls before the fix.
+
+## What is still open
+
+A second reader (a model) ran `journal/scripts/clients/a-dead-callbacks-long-lane-costs-another-its-notices.py` of `edbca18c` after this fix, on three cores of a very busy machine.
+It parks 10,000 notices for a dead callback, and then writes 80 records a second, most of 34 KB. The sound callback lost 1,097 and 3,111 of 4,800 as `missed`, in two runs. With the first callback working it lost none, and its median lag was 0.1 s.
+@OLD@
+
+The cause was not proved. Each page of events waits for a search of the long lane, and for a survey of it if the last is 3 s old, while each retry lists it twice. At that rate the feed's 32 MiB last about 13 s.
+The script is not among those of open bugs, since it may well pass on a calm machine.

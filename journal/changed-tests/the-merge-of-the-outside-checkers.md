@@ -1,0 +1,38 @@
+# The merge of the outside checkers
+
+A second reader (a model) read all of `tools/audit` and of the recorder at `edbca18c`, with the tester's patch, against `tools/promises` after [the merge](../one-outside-checker.md).
+**Nearly everything had been ported, but some of it had become less strict.** This is what was put back.
+
+| from | what had been eased or lost |
+|---|---|
+| the audit | After a rollback "of a moment ago" that ends in `recover`, the group must have served nothing meanwhile. The loss was excused without that |
+| the audit | No loss excuses half of a transaction. No key that a loss covered was checked for that (`writeTwins`) |
+| the audit | Versions and fences must grow also between a loss and the end of its repair |
+| both | The default window of IDs, 120 s, was tried nowhere. After the pause of 40 s, every repeat was therefore too late to show anything. Three scenarios have it again (`longIDs`) |
+| both | `TOOLATE` from the proxy is a breach. The programs took it for a refusal |
+| the audit | The client that counts upwards must get no false `ErrLost`, and no `ErrUnknown` without a cause |
+| the audit | Some Go client must really meet a loss, and some marker must have an entry. Both checks could pass empty |
+| the audit | A deaf leader for 4 s, not 1 to 4. 15 kills at random, not 10. Eight floods of 6,000, not four of up to that. A witness with all five disks wiped, in every run |
+| the audit | The comparison of the judge with an exhaustive search, on 5,000 histories. The new judge prunes too. It passes |
+| the recorder | Two swapped disks that are swapped back need no operator. Five backups from 0.3 to 4 s ago latch, with both witnesses up |
+| the recorder | Time limits had all become 60 s. They are 15 s for a copy's refusal, 20 s for a latch, and 30 s for an heir, for the dark hosts, and after `replace` |
+| the recorder | Moves go on for a whole round. A storm ends with a silent power cut. All groups serve after a witness is rebuilt amid paused leaders. `hosts-back` had half its time |
+| the patch | `upgrade` and `--finish` must succeed at their first try, and the backup must be made. `status` must pass after each host of a mixed fleet. Its storms had a third less time |
+
+## What stays different
+
+- A wide load has a tenth of the audit's default rate, and a flood is sent once, where the audit's went on for 2 s.
+- No fleet has passwords off. A resize takes one step in a round, where the recorder's never paused.
+- `upgrade --finish` in a storm has 180 s, as in the audit, and not the patch's 100. It is killed twice too.
+- Early timers are excused beside three wrong clocks. That is just what promise 141 says.
+- Once a clock has been wrong, the Go client's `ErrRejected` is not judged. The recorder judged it for aliases.
+
+## Runs
+
+@RUNS@
+
+## The loose scripts
+
+The 61 that are named for a bug, or a lead, and need no earlier release were run against the build of that day.
+57 passed. Three could not set up: two need an argument, and `two-slow-followers-and-a-dead-one-stop-timers` lost its leader. **One [shows an open bug](../bugs/a-failing-callback-slowed-a-sound-one.md#what-is-still-open).**
+Those of upgrades from `85a9e87a`, and those with `check` or `random` in their names, were not run. Nothing replaces the random ones but the simulator and the outside check.
