@@ -25,7 +25,7 @@ The loss at 2,000 a second was not reproduced, before or after.
 
 A second reader (a model) ran `journal/scripts/clients/a-dead-callbacks-long-lane-costs-another-its-notices.py` of `edbca18c` after this fix, on three cores of a very busy machine.
 It parks 10,000 notices for a dead callback, and then writes 80 records a second, most of 34 KB. The sound callback lost 1,097 and 3,111 of 4,800 as `missed`, in two runs. With the first callback working it lost none, and its median lag was 0.1 s.
-@OLD@
+A third run, at half the machine's load, lost none, but one notice came 13.4 s late. `edbca18c`, run once just before that, lost none, and its longest lag was 0.3 s. **So this may be a regression.** The runs were too few, and the load too uneven, to say.
 
 The cause was not proved. Each page of events waits for a search of the long lane, and for a survey of it if the last is 3 s old, while each retry lists it twice. At that rate the feed's 32 MiB last about 13 s.
 The script is not among those of open bugs, since it may well pass on a calm machine.

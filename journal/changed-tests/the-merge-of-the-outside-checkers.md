@@ -29,10 +29,17 @@ A second reader (a model) read all of `tools/audit` and of the recorder at `edbc
 
 ## Runs
 
-@RUNS@
+Each ran once, with `-ease` 4 or 6, on three cores of a machine whose load was 250 to 700. The other changed scenarios were not run.
+
+| scenario | outcome |
+|---|---|
+| `lose-five-backups-of-a-moment-ago`, `lose-every-data-disk`, `pause-40s-three-leaders` | held |
+| `upgrade-mixed` | held. One forgery was missed, and is caught since a fix to `deadlineOf` |
+| `upgrade` | **failed.** Every step of the upgrade passed, but the reading back had done only 6,694 of 7,109 keys after its 60 s. It went on at an even pace, and no answer was wrong |
+| `pods-rollbacks` | all twelve faults held. **It failed at the end:** a restore was killed as it ended, and its repeat now says that it has finished, where it used to offer a new plan. `persist` now takes that for success, and the restored data is judged as before. That change has not been run |
 
 ## The loose scripts
 
 The 61 that are named for a bug, or a lead, and need no earlier release were run against the build of that day.
-57 passed. Three could not set up: two need an argument, and `two-slow-followers-and-a-dead-one-stop-timers` lost its leader. **One [shows an open bug](../bugs/a-failing-callback-slowed-a-sound-one.md#what-is-still-open).**
+57 passed. Three could not set up: two need an argument, and `two-slow-followers-and-a-dead-one-stop-timers` lost its leader. **One [shows an open bug](../bugs/a-failing-callback-slowed-a-sound-one.md#what-is-still-open),** in two runs of three.
 Those of upgrades from `85a9e87a`, and those with `check` or `random` in their names, were not run. Nothing replaces the random ones but the simulator and the outside check.

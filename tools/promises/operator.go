@@ -181,7 +181,10 @@ func persistIn(folder string, promises []int, args ...string) bool {
 		if out, err = w.operateIn(folder, limit, args...); err == nil {
 			return true
 		}
-		if i := slices.Index(args, "--confirm"); i >= 0 && codeIn(out) != "" { // a restore that was killed as it ended needs a new plan
+		if attempts > 1 && args[0] == "restore" && strings.Contains(out, "has finished already") { // it was killed as it ended. What it left is judged as usual
+			return true
+		}
+		if i := slices.Index(args, "--confirm"); i >= 0 && codeIn(out) != "" { // the plan has changed
 			args[i+1] = codeIn(out)
 		}
 		if strings.Contains(out, "merges") { // it advises this after a split of the bundle
