@@ -5,4 +5,5 @@ reached the target 20 ms after its founding, and before the parcel. It refused, 
 
 The referee took every such refusal for a fault. It now excuses one only if an accepted plan has that group await those hash slots, and the process has yet to get them. The seed then passes every other check.
 
-**Second reader.** None yet.
+**Second reader.** Sound (a model, by reading). The excuse needs that process's map to be behind a range which a plan has sent to it, and `freeze` can only refuse such hash slots. It ends as they arrive, though the plan stays listed.
+It is a little wider than it need be: it is judged as the order is sent, so it covers a parcel that arrives before the order is applied.

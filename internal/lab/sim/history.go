@@ -103,7 +103,7 @@ func (m model) read(c *Call) (bool, model) {
 func (m model) write(c *Call) (bool, model) {
 	kind := c.Op.Kind
 	newOwner := kind == session.Create || kind == session.Handover
-	if c.Answered && (c.Version <= m.highest || newOwner && c.Fence <= m.fence || !newOwner && c.Fence != m.fence) {
+	if (c.Answered || c.Version != 0) && (c.Version <= m.highest || newOwner && c.Fence <= m.fence || !newOwner && c.Fence != m.fence) {
 		return false, m
 	}
 	m.exists, m.version, m.highest = true, c.Version, max(m.highest, c.Version)
@@ -178,7 +178,7 @@ func (m model) explains(open, later []*Call, tried map[deadEnd]bool) bool {
 			if ok, next := m.step(c); c.Answered == answered && ok && next != m && next.explains(without(i), later, tried) {
 				return true
 			}
-			if !answered && c.toldFence != 0 {
+			if !answered && (c.toldFence != 0 || c.toldVersion != 0) {
 				untold := *c
 				untold.Fence, untold.Version = 0, 0
 				if ok, next := m.step(&untold); ok && next != m && next.explains(without(i), later, tried) {

@@ -113,3 +113,21 @@ func TestAnUnansweredWritesTTLCountsFromNoEarlierThanTheWriteThatItFollows(t *te
 		}
 	}
 }
+
+func TestAGivenUpAnswerExplainsOnlyTheVersionThatItToldAndOnlyInItsPlace(t *testing.T) {
+	written := func(kind session.Kind, value string, version uint64, at time.Duration) *Call {
+		return &Call{Op: session.Op{Kind: kind, Value: []byte(value), Fence: 1}, Answered: true, Version: version, Fence: 1, began: at, ended: at + 1}
+	}
+	history := func(version uint64, between ...*Call) []*Call {
+		givenUp := &Call{Op: session.Op{Kind: session.Update, Value: []byte("b"), Fence: 1}, began: 10, toldFence: 1, toldVersion: 5}
+		quoting := written(session.Update, "d", 9, 30)
+		quoting.Op.IfVersion = version
+		return append(between, written(session.Create, "a", 1, 0), givenUp, quoting)
+	}
+	if !linearizable(history(5)) || linearizable(history(4)) {
+		t.Error("want the version that was told accepted, and no other")
+	}
+	if linearizable(history(5, written(session.Update, "c", 7, 20))) {
+		t.Error("the version went back from 7 to 5")
+	}
+}
