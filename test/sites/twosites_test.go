@@ -153,6 +153,8 @@ func TestTwoZonesAreLedPastOldDisksInBothFarSlots(t *testing.T) {
 			}
 		}
 		s.PowerOn(s.In("west")...)
+		s.awaitLatchOfSharedHosts() // two of each witness's voters have run on in the east
+		s.recoverAll(false, "Will be kept", "--not-restored")
 		s.doWhatStatusNames()
 		s.PowerOff(s.Outside()...)
 		for _, restore := range restores {

@@ -87,8 +87,14 @@ func (z *Zones) Up(host string, args ...string) {
 }
 
 // PowerOff kills all that runs on some hosts. They go silent first, so no peer sees a connection close.
+// Unplugging them takes long on a busy machine, so all are frozen before that: none may run on without the others.
 func (z *Zones) PowerOff(hosts ...string) {
 	z.t.Helper()
+	for _, host := range hosts {
+		if up := z.ups[host]; up != nil {
+			z.must(syscall.Kill(-up.Process.Pid, syscall.SIGSTOP))
+		}
+	}
 	z.must(z.Network.Unplug(hosts...))
 	for _, host := range hosts {
 		if up := z.ups[host]; up != nil {
