@@ -250,7 +250,7 @@ func TestATargetRefusesAParcelThatNoSeatedVoterIsSending(t *testing.T) {
 	empty := courier.Batch{Move: *m, Of: 1, Pieces: [][]byte{nil}}
 	for range 2 { // the first would only announce it
 		if code, reply := g.post(g.Leader(g.voters[m.Target]...), adminapi.ParcelPath, empty.Encode(source.GroupKey())); code != http.StatusForbidden {
-			t.Errorf("a made-up parcel got %d %s", code, reply)
+			t.Errorf("[forged-parcel] a made-up parcel got %d %s", code, reply)
 		}
 	}
 	g.finish(m)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/store/session"
@@ -15,12 +16,32 @@ func checkMayRetire(ctx context.Context, from, next *fleet.Config) error {
 	if !from.RetiresCredentialsIn(next) {
 		return nil
 	}
-	c := admin.NewClient(from)
-	defer c.Close()
-	if err := admin.CheckUpgraded(c.Look(ctx, c.EveryGroupAndWitness()...), session.SeventhLevel); err != nil {
+	if err := checkReadRetired(ctx, from); err != nil {
 		return fmt.Errorf("the witnesses would leave the groups' hosts, and %w", err)
 	}
 	return nil
+}
+
+func checkReadRetired(ctx context.Context, f *fleet.Config) error {
+	c := admin.NewClient(f)
+	defer c.Close()
+	return admin.CheckUpgraded(c.Look(ctx, c.EveryGroupAndWitness()...), session.SeventhLevel)
+}
+
+// userRetireCmd is for a fleet that an earlier release migrated or parted, since its files do not show that.
+type userRetireCmd struct{}
+
+func (c *userRetireCmd) Run(ctx context.Context, parent *userCmd, f *fleet.Config) error {
+	if err := checkReadRetired(ctx, f); err != nil {
+		return err
+	}
+	if err := parent.change(ctx, "retire", "Every present credential is retired. Each works until it is rotated.", credential{}, func(list *users.List) error {
+		list.Retire(list.Credentials()...)
+		return nil
+	}); err != nil {
+		return err
+	}
+	return tellRotationsDue(f.Dir)
 }
 
 // tellRotationsDue says what is left of a migration, or of a parting of the witnesses.

@@ -22,6 +22,7 @@ type userCmd struct {
 	Add    userAddCmd    `cmd:"" help:"Add a user, and write its certificate or print its password as the last line."`
 	Set    userSetCmd    `cmd:"" help:"Change a user's role, prefixes or priority, on its open connections too."`
 	Rotate userRotateCmd `cmd:"" help:"Give a user a second password or certificate, and later drop the first."`
+	Retire userRetireCmd `cmd:"" help:"Have status fail until every user has a new credential, which no earlier snapshot of the hosts can learn."`
 	Remove userRemoveCmd `cmd:"" help:"Remove a user, and close its connections."`
 	List   userListCmd   `cmd:"" help:"List the users, and check that every voter has them."`
 }

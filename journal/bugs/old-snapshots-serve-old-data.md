@@ -24,3 +24,16 @@ Restored hosts of an earlier release no longer learn of the parting from a bundl
 **What remains.** A client whose credential is old, or a fleet that needed none: see [the limit](../../docs/limits.md#witnesses-that-go-back-too). For such a fleet nothing is listed. Nothing is either for one that an earlier release migrated or parted, since its files do not say which credentials it had then.
 
 **Tests.** `TestHostsThatGoBackToAReleaseWithoutWitnessesAdmitNoClient` and `TestHostsThatGoBackToWhenTheyHeldTheWitnessesAdmitNoClient`, on real releases, with the default password, a named user's, and a certificate. `TestAFleetWithoutWitnessesIsMigrated` takes the steps on Kubernetes.
+
+## What a second model found
+
+**A host with the later files could join the restored ones, and serve their data to a new credential.** With the later witnesses down, one of five restored hosts was given a new join file, against the advice to stop them all first.
+Its voter relayed `READONLY` reads to the restored leader, in 2 runs of 2. Once that was mended, it became the leader after ten seconds, and got receipts from the restored witness, whose addresses its neighbours told it.
+Now a follower names a credential from after the retirement, which the leader must know too. And a voter drops its links to a witness that has a majority on the groups' hosts, if its files say that the witnesses have left.
+Both rules apply only once credentials have been retired, so no voter of `edbca18c` meets them. Test: `TestAHostThatJoinsRestoredOnesServesNothingOfTheirs`.
+
+**Rotation alone did not protect a fleet that an earlier release had parted,** though the changelog advised it: that is the fourth option above. `muster user retire` now makes the list. Doing so in every `upgrade --finish` would cost a rotation to fleets that never shared.
+Test: `TestHostsThatGoBackPastAPartingByTheLastReleaseAdmitNoClient`.
+
+**The limit's proof holds.** A power cut can be of any length, so clocks do not tell the runs apart. An operator's key is not rotated, and `status` did read the restored hosts, so the limit now names those commands.
+The proof does not cover a client with a later credential, which is why the two finds above are bugs. These rules are outside the simulator, which has no files or logins, so they have mutants and no model.

@@ -18,3 +18,13 @@ Seven mutants of those rules went too. `TestAnUpgradeThatSkipsAReleaseStopsAtIts
 | `TestStatusFailsUntilWitnessesThatShareHostsUnaskedGetTheirOwn` | The status must now fail after the parting too, until the password is rotated |
 | `TestAGroupThatIsRecoveredFromEmptyDisksHasItsFleetsLevel` | Its first form needed the other group to keep its leader without records, and that group rightly latched on a busy machine. Both groups now stop, and are recovered |
 | the Kubernetes test of an older fleet | It became a migration of `939c3e24`, and an upgrade from `edbca18c` with a rollback |
+
+## Second reading, by another model
+
+The replacements are as strict, and what was dropped is gone from the product, with these corrections.
+
+- One of the seven mutants was of a rule that remains: an absent slot does not count as an old build. Its test had stopped depending on it. `TestARecoverWithoutTwoSlotsStillRefusesALostID` now checks the level too, and the mutant is back.
+- `TestADeposedLeaderOfAnOlderBuildCannotCallAVotersOwnStorageSuperseded` did not catch its mutant. The rule is not dead, since a real leader of level 3 refuses at once. `TestAnOutdatedLeadersRefusalIsNotBelieved` catches it.
+- The list above omits `TestAnUpgradeWaitsWhileVotersAreRestartedByHand` and `TestAnUpgradeSaysHowToFinishAGrowOfTheLastRelease`. Both were of the upgrade in service from `939c3e24`.
+
+I read the changes to the tests in `test`, `test/upgrades` and the two of a witness without a pass. I did not read the Kubernetes test. The helper that rotates as `status` says now repeats `rotate password begin` while that says to wait.

@@ -3,9 +3,12 @@
 package upgrades
 
 import (
+	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -96,6 +99,64 @@ func TestHostsThatGoBackToWhenTheyHeldTheWitnessesAdmitNoClient(t *testing.T) {
 	}
 }
 
+// The later witnesses are down, so nothing latches the restored ones.
+func TestAHostThatJoinsRestoredOnesServesNothingOfTheirs(t *testing.T) {
+	withFleetOf(t, rigtest.Binary(t), "--groups 1 --witnesses-share-hosts "+onHosts, func(f *older) {
+		goBack, old := f.snapshotHosts(f.bootHosts()), []login{f.defaultLogin()}
+		ups := f.startHosts(dataHosts...)
+		f.MustRun("status", "--wait", f.Patience.String())
+		ups = append(ups, f.partWitnesses()...)
+		renewed := f.rotateAsStatusSays(old)[0]
+		ups = goBack(ups)
+		first, second := f.Config.Addr(0, 0), f.Config.Addr(0, 1) // the first is the preferred leader
+		isServed := func() error { return rig.Says(f.get(second, old[0]), "old0<nil>") }
+		f.Await("they serve their old data", isServed)
+
+		ups[0].stop(syscall.SIGTERM)
+		f.MustRun("host", "add", dataHosts[0])
+		f.startHosts(dataHosts[0])
+		f.Await("it refuses to serve the new credential, as a follower or as a leader", func() error {
+			log, _ := os.ReadFile(filepath.Join(f.Root, dataHosts[0], "logs", "g0-s0.log")) // once it has started
+			reply := f.get(first, renewed)
+			if strings.HasSuffix(reply, "<nil>") {
+				t.Fatalf("[stale-read] it says %s", reply)
+			}
+			return cmp.Or(rig.Says(reply, "MOVED"), rig.Says(string(log), "may be serving old snapshots"))
+		})
+	})
+}
+
+// partWitnesses gives the witnesses hosts of their own, which run the fleet's first build.
+func (f *older) partWitnesses() (ups []*daemon) {
+	for _, host := range witnessHosts {
+		f.MustRun("host", "add", "--for-witnesses", host)
+	}
+	f.install(f.theirs, witnessHosts...)
+	ups = f.startHosts(witnessHosts...)
+	f.MustRun("rebalance")
+	return ups
+}
+
+func TestHostsThatGoBackPastAPartingByTheLastReleaseAdmitNoClient(t *testing.T) {
+	withFleetOf(t, rigtest.LastRelease(t), "--groups 1 --witnesses-share-hosts "+onHosts, func(f *older) {
+		goBack, old := f.snapshotHosts(f.bootHosts()), []login{f.defaultLogin()}
+		hosts := slices.Concat(dataHosts, witnessHosts)
+		ups := f.startHosts(dataHosts...)
+		f.MustRun("status", "--wait", f.Patience.String())
+		ups = append(ups, f.partWitnesses()...)
+		f.Binary = f.ours
+		f.MustFail("upgrade every voter first", "user", "retire")
+		kill(ups)
+		f.install(f.ours, hosts...)
+		ups = f.startHosts(hosts...)
+		f.MustRun("status", "--wait", f.Patience.String())
+		f.MustRun("user", "retire")
+		renewed := f.rotateAsStatusSays(old)
+		goBack(ups[:len(dataHosts)])
+		f.expectOnlyAdmitted(old, renewed)
+	})
+}
+
 // snapshotHosts stops the groups' hosts. The function that it returns stops them again, and starts them as they are now.
 func (f *older) snapshotHosts(ups []*daemon) (goBack func([]*daemon) []*daemon) {
 	for _, up := range ups {
@@ -146,14 +207,15 @@ func (f *older) rotateAsStatusSays(old []login) (renewed []login) {
 				command = []string{"rotate", "password", step}
 			}
 			f.MustFail("muster "+strings.Join(command, " "), "status", "--wait", "1ms")
+			run := func() error { // which says to wait, until every voter has read the last change
+				_, err := f.Run(command[0], command[1:]...)
+				return err
+			}
 			switch {
 			case step == "finish":
-				f.Await("the rotation ends", func() error {
-					_, err := f.Run(command[0], command[1:]...)
-					return err
-				})
+				f.Await("the rotation ends", run)
 			case l.user == "default":
-				f.MustRun(command[0], command[1:]...)
+				f.Await("the rotation begins", run)
 				renewed = append(renewed, f.defaultLogin())
 			case l.certificate != "":
 				renewed = append(renewed, f.newLogin("rotate", l.user, step, "--certificate"))
@@ -203,6 +265,7 @@ func (f *older) get(addr string, l login) string {
 		must(f.t, err)
 		options.TLSConfig.Certificates = []tls.Certificate{pair}
 	}
+	options.OnConnect = func(ctx context.Context, c *redis.Conn) error { return c.Do(ctx, "READONLY").Err() } // so that a follower relays it
 	c := redis.NewClient(options)
 	defer c.Close()
 	return fmt.Sprint(c.Get(f.t.Context(), "old0").Result())

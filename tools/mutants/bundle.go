@@ -1,6 +1,9 @@
 package main
 
-const inFleet = "config/fleet."
+const (
+	inFleet    = "config/fleet."
+	leftBehind = "TestAHostFromBeforeAPartingLearnsNoLaterCredential"
+)
 
 // bundleMutants break the rules by which the fleet's files travel.
 var bundleMutants = []mutant{
@@ -20,4 +23,19 @@ var bundleMutants = []mutant{
 		inFleet + "TestNothingNewIsEncryptedToARevokedHostAndAllItsCertificatesAreRefused", []edit{
 			{"config/fleet/members.go", "generation < member.Generation", "generation < member.Generation && member.Key == nil"},
 		}},
+	{"snapshots: a parting retires no credential", inFleet + leftBehind, []edit{
+		{"config/fleet/oldsnapshots.go", "list.Retire(had.Credentials()...)", "_ = had"},
+	}},
+	{"snapshots: a host from before a parting learns later credentials", inFleet + leftBehind, []edit{
+		{"config/fleet/oldsnapshots.go", "own == nil || !list.HasSuccessors()", "true || !list.HasSuccessors()"},
+	}},
+	{"snapshots: a merge retires nothing of the other side's", inFleet + "TestAMergeAcrossAPartingRetiresWhatOldHostsMayKnow", []edit{
+		{"config/fleet/oldsnapshots.go", "append([]bundle.Files{d.before}, d.merged...)", "[]bundle.Files{d.before}"},
+	}},
+	{"snapshots: a witness that was left behind gives receipts", inFleet + "TestAWitnessOnTheHostsThatItHasLeftIsNotBelieved", []edit{
+		{"config/fleet/oldsnapshots.go", "len(shared) < roster.Quorum", "true"},
+	}},
+	{"snapshots: a leader with old credentials serves relayed reads", "serve/frontend.TestNoReadIsRelayedToALeaderThatKnowsOnlyRetiredCredentials", []edit{
+		{"serve/frontend/relay.go", "&& !u.Accepts(successor)", "&& false"},
+	}},
 }

@@ -29,7 +29,16 @@ var levelMutants = []mutant{
 	{"floor: a promiser installs an outdated voter's founding", "TestNoRollCallSeatsAProcessBesideAnOutdatedOne", []edit{
 		{"protocol/voter/promiser.go", " || p.refusesRoster(&state.Roster)", ""},
 	}},
-	{"floor: an outdated leader's refusal is believed", "TestADeposedLeaderOfAnOlderBuildCannotCallAVotersOwnStorageSuperseded", []edit{
+	{"floor: an outdated leader's refusal is believed", "TestAnOutdatedLeadersRefusalIsNotBelieved", []edit{
 		{"protocol/voter/outdated.go", "body.At.Era == 0 &&", "false &&"},
+	}},
+	{"floor: a leader admits an outdated claimant", "TestALeaderAtTheFloorRefusesAnOutdatedClaimant", []edit{
+		{"protocol/voter/contest.go", "c.Level < l.usedLevel()", "c.Level < l.usedLevel()-1"},
+	}},
+	{"floor: a roll call raises a group to the newest level", "TestAnUpgradeCanBeRolledBackThroughHandoffsAndRollCalls", []edit{
+		{"protocol/voter/level.go", "\t\treturn session.FloorLevel\n", "return voters[0].Level\n"},
+	}},
+	{"floor: an absent slot counts as an old build", "TestARecoverWithoutTwoSlotsStillRefusesALostID", []edit{
+		{"protocol/voter/level.go", "!voter.IsAbsent() && voter.Level < level", "voter.Level < level"},
 	}},
 }

@@ -16,6 +16,9 @@ var resizeMutants = []mutant{
 		{"serve/courier/wire.go", `signedText("receipt", m.Encode(), text)`, `signedText("receipt", text)`},
 		{"serve/courier/wire.go", `signedText("receipt", m.Encode(), wire`, `signedText("receipt", wire`},
 	}},
+	{"a parcel that no seated voter vouches for", "../test.TestATargetRefusesAParcelThatNoSeatedVoterIsSending", []edit{
+		{"serve/server/vouch.go", " || !isSending:", ":"},
+	}},
 	{"a move that no operator ordered", "../test.TestOnlyAnOperatorOrdersAMoveAndOnlyItsSourceSendsTheParcel", []edit{
 		{"serve/server/moves.go", "case !m.SignedBy(s.credentials.OperatorsNow()):", "case false:"},
 	}},

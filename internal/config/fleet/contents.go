@@ -157,6 +157,7 @@ const (
 	removedItem      = "removed user "
 	certificatesItem = "certificates"
 	placementItem    = "the voters' addresses"
+	retiredItem      = "the retired credentials"
 )
 
 func itemOf(name string) string {
@@ -190,6 +191,9 @@ func changedItems(before, after bundle.Files) []string {
 	}
 	was, _ := users.Parse(before[usersPath])
 	is, _ := users.Parse(after[usersPath])
+	if len(was.Retired) != len(is.Retired) { // which only grows
+		items[retiredItem] = true
+	}
 	for _, u := range slices.Concat(was.Users, is.Users) {
 		old, _ := was.Find(u.Name)
 		if now, _ := is.Find(u.Name); now == nil {

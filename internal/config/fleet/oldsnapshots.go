@@ -16,6 +16,7 @@ import (
 //
 //   - The change that ends such a time lists the credentials that it had, and `muster status` fails until all have been replaced.
 //   - A restored host must not learn the new ones from a bundle. An earlier release cannot read that list, and this one refuses.
+//   - A host that has them, and joins restored ones, takes no receipt from their witnesses, and relays no read to their leader.
 //
 // See journal/bugs/old-snapshots-serve-old-data.md.
 
@@ -90,4 +91,21 @@ func (c *Config) checkNotLeftBehind(files bundle.Files, next *Config, host strin
 	}
 	return fmt.Errorf("%s has files from before the witnesses left the groups' hosts, so it may be serving old data, and must not admit the new credentials. "+
 		"First stop `muster up` on every such host. Then start each with --join, and the file that `muster host add NAME` writes", host)
+}
+
+// CheckWitness returns an error if a witness has a majority on the groups' hosts, which it had left when the credentials were retired.
+func (c *Config) CheckWitness(list *users.List, members []roster.Process) error {
+	if len(list.Retired) == 0 || len(c.WitnessHosts) == 0 {
+		return nil
+	}
+	voters, shared := c.votersByHost(), map[int]bool{}
+	for _, m := range members {
+		if hasDataVoter(voters[HostOf(m.Addr)]) {
+			shared[m.Slot] = true
+		}
+	}
+	if len(shared) < roster.Quorum || c.hostsHoldAWitness() {
+		return nil
+	}
+	return errors.New("that witness runs on the groups' hosts, which it has left, so those may be serving old snapshots: stop `muster up` on them, and run `muster apply`")
 }

@@ -29,6 +29,16 @@ func (l *List) HasSuccessors() bool {
 	return len(l.Retired) > 0 && slices.ContainsFunc(l.Credentials(), func(h Hash) bool { return !l.isRetired(h) })
 }
 
+// Successor returns a credential of u that was made after others had been retired, or else zero. No old snapshot knows it.
+func (l *List) Successor(u *User) Hash {
+	for _, h := range u.Hashes {
+		if len(l.Retired) > 0 && !l.isRetired(h) {
+			return h
+		}
+	}
+	return Hash{}
+}
+
 // A Rotation is the next step for a user that still has a retired credential.
 type Rotation struct {
 	User string

@@ -19,6 +19,7 @@ func TestARecoverWithoutTwoSlotsStillRefusesALostID(t *testing.T) {
 		}
 		f.Recover(f.World)
 		f.Require("its repeat is too late", answerOf(f, 0, write).Status == session.TooLate)
+		f.Require("it has its fleet's level", f.Roster().Level == session.NewestLevel)
 		restartAll(absent)
 	})
 }

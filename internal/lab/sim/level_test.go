@@ -130,6 +130,24 @@ func TestAClaimantJoinsNoRosterThatHasAnOutdatedVoter(t *testing.T) {
 	})
 }
 
+// A leader of feature level 3 refuses at once, even if it has been deposed, and does not say by which entry.
+func TestAnOutdatedLeadersRefusalIsNotBelieved(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, _, _, _, e := serving(w)
+		trap := w.Catch(func(p Packet) bool {
+			if r, ok := p.Body.(*message.Ruling); ok {
+				*r = message.Ruling{Claimant: r.Claimant, Refusal: evidence.SupersededStorage}
+			}
+			_, isClaim := p.Body.(*message.Claim)
+			return p.From == e && !isClaim
+		})
+		restart(&e)
+		w.Require("it never says that it is refused", !w.Within(3*second, e.Is(voter.Refused)))
+		trap.Lift()
+		seated(w, e.Restart())
+	})
+}
+
 // The outdated process is the coordinator, the founder, both or neither.
 func TestNoRollCallSeatsAProcessBesideAnOutdatedOne(t *testing.T) {
 	for name, slots := range map[string][2]int{"it does both": {0, 0}, "it founds": {0, 1}, "it calls": {1, 1}, "it does neither": {1, 0}} {

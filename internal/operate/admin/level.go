@@ -63,13 +63,20 @@ func RollbackOf(groups []*Group) Rollback {
 	return r
 }
 
-// With allows for a fleet's files: no earlier build can read a list of retired credentials.
+// With allows for a fleet's files, since an earlier build refuses one that has anything it does not know.
 func (r Rollback) With(f *fleet.Config) Rollback {
-	if list, _ := f.Users(); r.Says == "" || r.Closed || len(list.Retired) == 0 { // a monitor's folder has no users
+	var why string
+	switch list, _ := f.Users(); { // a monitor's folder has no users
+	case r.Says == "" || r.Closed:
+		return r
+	case len(list.Retired) > 0:
+		why = "since users.json lists retired credentials"
+	case f.SecondSite != "" || len(f.PodZones) > 0:
+		why = "while fleet.toml has second_site or pod_zones"
+	default:
 		return r
 	}
-	return Rollback{Level: r.Level, Closed: true,
-		Says: fmt.Sprintf("rollback closed to builds below feature level %d, since users.json lists retired credentials", session.SeventhLevel)}
+	return Rollback{Level: r.Level, Closed: true, Says: fmt.Sprintf("rollback closed to builds below feature level %d, %s", session.SeventhLevel, why)}
 }
 
 // predatesWitnesses reports whether a group shows any sign of having run a release that had none.

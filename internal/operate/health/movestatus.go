@@ -132,7 +132,7 @@ func stuckProblem(c *admin.Client, m Move) admin.Problem {
 	p := admin.Problem{
 		Group: m.Source, Health: admin.Unavailable,
 		What:    fmt.Sprintf("the move of %s is stuck, and nobody serves them", m.What),
-		Advice:  fmt.Sprintf("A move cannot be cancelled. It finishes by itself once group %d serves and can be reached on its HTTP ports:", m.Target),
+		Advice:  fmt.Sprintf("A move cannot be cancelled. It finishes by itself once group %d serves, and it and group %d reach each other's HTTP ports:", m.Target, m.Source),
 		Command: c.StatusCommand(m.Target),
 	}
 	if m.Reason != "" {

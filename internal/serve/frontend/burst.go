@@ -6,6 +6,7 @@ import (
 	"time"
 	"unsafe"
 
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
@@ -33,7 +34,7 @@ type burst struct {
 
 	// relayed has the commands of a burst that goes to the leader, and whose request is empty. See relay.go.
 	relayed        []byte
-	relayedAs      string // the user
+	relayedAs      *users.User
 	relayedReplies int
 
 	replied   int // how many of pending

@@ -58,14 +58,14 @@ func (c *Conn) chooseRelay(cmd *command, op *session.Op) bool {
 
 // fillFor is fill for a burst that goes to the leader, or for one that goes to the voter.
 func (c *Conn) fillFor(relay bool) *burst {
-	if b := c.filling; b != nil && len(b.relayed) > 0 && (!relay || b.pending[0].resp3 != c.resp3 || b.relayedAs != c.user.Name) {
+	if b := c.filling; b != nil && len(b.relayed) > 0 && (!relay || b.pending[0].resp3 != c.resp3 || b.relayedAs != c.user) {
 		c.submit()
 	}
 	return c.fill()
 }
 
 func (b *burst) addRelayed(cmd *command, args [][]byte) {
-	b.relayedAs = b.conn.user.Name
+	b.relayedAs = b.conn.user
 	e := b.conn.encoder(&b.relayed)
 	e.Array(1 + len(args))
 	e.Text(cmd.Name)
@@ -74,16 +74,22 @@ func (b *burst) addRelayed(cmd *command, args [][]byte) {
 	}
 }
 
-// acceptRelay answers CLIENT RELAY user proof. A copy of a voter's folder must not
+// acceptRelay answers CLIENT RELAY user proof [successor]. A copy of a voter's folder must not
 // read sessions, so the proof is by a boot key, which is on no disk.
+//
+// A leader that lacks the successor may run on an old snapshot, and so must not serve its holder (see [users.List.Retired]).
 func (c *Conn) acceptRelay(call *resp.Call) {
 	s, name, proof := c.service, string(call.Word()), string(call.Word())
+	var successor users.Hash
+	isMalformed := call.More() && successor.UnmarshalText(call.Word()) != nil
 	switch u := s.users.Find(name); {
 	case !call.Ended():
 	case s.cfg.Relays == nil || !s.cfg.Relays.IsSeated(proof, c.tlsState()):
 		call.Fail("NOPERM only a seated voter of this group may relay")
 	case u == nil || len(u.Hashes) == 0 || strings.HasPrefix(name, users.ReservedPrefix):
 		call.Fail("NOPERM there is no such user")
+	case isMalformed || successor != users.Hash{} && !u.Accepts(successor):
+		call.Fail("NOPERM this voter does not know that user's present credential")
 	default:
 		c.logInAs(u, u.Hashes[len(u.Hashes)-1], call.Fail)
 	}

@@ -90,6 +90,21 @@ func TestAFollowerRelaysTheReadsThatCannotFollowARedirect(t *testing.T) {
 	}
 }
 
+// The leader may run on a snapshot from before the witnesses left its host.
+func TestNoReadIsRelayedToALeaderThatKnowsOnlyRetiredCredentials(t *testing.T) {
+	old, renewed := users.HashOf("all"), users.HashOf("renewed")
+	later := users.NewTable(users.List{Default: []users.Hash{renewed, old}, Retired: []users.Hash{old}})
+	for leaderKnows, want := range map[bool]string{false: "-MOVED 7629 h:1", true: `"v"`} {
+		p := newPair(t)
+		if p.follower.cfg.Users = func() *users.Table { return later }; leaderKnows {
+			p.leader.users = later
+		}
+		w := dial(p.follower)
+		p.send(w, "AUTH renewed, READONLY, GET k")
+		p.expect(w, "+OK, +OK, "+want)
+	}
+}
+
 func TestARelayedReadIsInItsClientsVersionOfTheProtocol(t *testing.T) {
 	p := newPair(t)
 	w := dial(p.follower)

@@ -2,10 +2,12 @@ package frontend
 
 import (
 	"bytes"
+	"encoding/hex"
 	"slices"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/replies"
 )
@@ -33,7 +35,9 @@ type Uplink struct {
 
 type uplinkKey struct {
 	leader, user string
-	resp3        bool
+	// successor, unless it is zero, is a credential of that user which the leader must know too.
+	successor users.Hash
+	resp3     bool
 }
 
 type uplinks struct {
@@ -45,7 +49,7 @@ type uplinks struct {
 func (s *Service) canRelay() bool { return s.uplinks.leader != "" && s.clock >= s.uplinks.pausedUntil }
 
 func (s *Service) relay(b *burst) {
-	key := uplinkKey{s.uplinks.leader, b.relayedAs, b.pending[0].resp3}
+	key := uplinkKey{s.uplinks.leader, b.relayedAs.Name, s.users.List().Successor(b.relayedAs), b.pending[0].resp3}
 	u := s.uplinks.open[key]
 	if u == nil {
 		u = &Uplink{service: s, key: key}
@@ -93,7 +97,11 @@ func (u *Uplink) Opened(wire Wire, login fleet.Login, proof string) {
 	if login.Password != "" {
 		greet("AUTH", login.User, login.Password)
 	}
-	greet("CLIENT", "RELAY", u.key.user, proof)
+	words := []string{"CLIENT", "RELAY", u.key.user, proof}
+	if u.key.successor != (users.Hash{}) {
+		words = append(words, hex.EncodeToString(u.key.successor[:]))
+	}
+	greet(words...)
 	if u.key.resp3 {
 		greet("HELLO", "3")
 	}

@@ -183,6 +183,9 @@ func (c *Client) received(l *link, kind byte, payload []byte) (err error) {
 		return c.receiveStrays(payload)
 	case whereaboutsFrame:
 		l.said, err = parseWhereabouts(payload)
+		if err == nil && c.cfg.Check != nil {
+			err = c.cfg.Check(l.said.Members)
+		}
 		if err == nil {
 			c.learn(t, l)
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/loop"
 )
 
@@ -32,6 +33,8 @@ type Config struct {
 	Home  func(fleet.Voter) string
 	// Dial is peer.Transport's DialAcross. It is called off the loop.
 	Dial func(hostPort string) (*tls.Conn, fleet.Voter, error)
+	// Check, if set, returns an error if a client must take no word from a witness with these members.
+	Check func(members []roster.Process) error
 	// Lost, if set, is called now and then while a client has no link to a witness. See [Client.Suggest].
 	Lost func(w int)
 	// Seen, if set, is told the client addresses of a witness's members whenever those change. A later process can suggest them.
