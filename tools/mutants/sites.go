@@ -9,13 +9,25 @@ var siteMutants = []mutant{
 		{"protocol/voter/split.go", "if split == m.dir.Manifest.Split {", "if true {"},
 	}},
 	{"three shared hosts forget that they ran alone", "TestASnapshotOfThreeSharedHostsRemembersThatTheyRanAlone", []edit{
-		{"protocol/voter/split.go", "heard <= roster.Quorum", "heard < roster.Quorum"},
+		{"protocol/voter/split.go", "possible <= roster.Quorum", "possible < roster.Quorum"},
+	}},
+	{"shared hosts: only the leader remembers a split", "TestSharedHostsThatRanAloneRememberItWithoutTheirLeadersDisk", []edit{
+		{"protocol/voter/member.go", "m.fourth = body.Fourth()", "m.fourth = message.FourthKeepsUp"},
+	}},
+	{"shared hosts: a new leader forgets a split", "TestSharedHostsThatRanAloneRememberItThroughAnElection", []edit{
+		{"protocol/voter/split.go", "case sure > roster.Quorum:", "case sure > 0 && possible > roster.Quorum:"},
+	}},
+	{"shared hosts: a stalled disk counts as a fourth", "TestSharedHostsRememberThatTheyRanBesideTwoStalledDisks", []edit{
+		{"protocol/voter/split.go", " && l.keepsUp(voter)", ""},
 	}},
 	{"shared hosts: two notices excuse a split", "TestTwoShutdownNoticesDoNotVouchForSharedHosts", []edit{
 		{"protocol/evidence/sharing.go", "final < roster.Quorum", "final < roster.Quorum-1"},
 	}},
 	{"shared hosts: no notice excuses a split", "TestThreeSharedHostsThatShutDownRestartUnaidedBesideTwoThatRanOn", []edit{
 		{"protocol/evidence/sharing.go", "final < roster.Quorum", "final >= 0"},
+	}},
+	{"shared hosts: a notice vouches for a shorter log", "TestNoticesThatWereCopiedBesideShorterLogsDoNotVouchForSharedHosts", []edit{
+		{"protocol/evidence/sharing.go", " && n.End <= s.Last.Index", ""},
 	}},
 	{"shared hosts: a claimant's notice is final", "protocol/evidence.TestOnlyFinalNoticesOfTheLatestVotersExcuseASplit", []edit{
 		{"protocol/evidence/sharing.go", " && n.Final", ""},

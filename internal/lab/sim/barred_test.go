@@ -102,6 +102,32 @@ func TestAProcessOnStorageThatAnotherHasBarredIsNotRebuiltOnALateClaim(t *testin
 	})
 }
 
+// As above, but the second hears no refusal, so only the first's bar can keep it out.
+func TestAProcessThatWasNeverRefusedHeedsTheBarOfAnother(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.RebuildSuperseded = true
+		a, b, _, _, _ := serving(w)
+		backup := supersede(w, &b)
+		clone := b.Twin(backup)
+		claims := w.Catch(func(p Packet) bool { return p.From == clone && is[message.Claim](p) })
+		toLeader := func(p Packet) bool { return p.To == a }
+		w.Await("it claims", func() bool { return slices.ContainsFunc(claims.Caught, toLeader) })
+		late := claims.Caught[slices.IndexFunc(claims.Caught, toLeader)]
+		first := b.Twin(backup)
+		w.Await("the other is refused", first.saysRefusedForGood)
+		kill(first, b)
+		w.Await("the leader admits it", func() bool {
+			late.deliver()
+			return w.Within(100*ms, func() bool { return w.Roster().Seats[b.Slot].Learner.Boot == clone.self.Boot })
+		})
+		w.Throughout(20*second, "it gets no seat", func() bool { return !clone.Seated() })
+		claims.Lift()
+		restart(&b)
+		seated(w, b)
+		clone.Kill()
+	})
+}
+
 // The survey finds the copy as good as empty, and the last leader's ruling reaches it just before the roll call.
 func TestABarThatFollowsTheSurveyStopsTheRollCall(t *testing.T) {
 	scenario(t, func(w *World) {
