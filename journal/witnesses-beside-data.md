@@ -25,7 +25,7 @@ The latch only forbids a step, so [the other models](../spec/README.md#what-is-l
 ## One rule for all who share
 The fifth rule lost writes in two ways that the fourth catches, so it is gone. What it had bought was that a planned shutdown needs no operator. That has a sound rule of its own.
 
-**There is no latch if three current disks each hold their own voter's final shutdown notice.** Such a disk has all that its voter ever acknowledged. Suppose that some entry beyond the best log has committed, and take the first. Its quorum was three of the voters that the best log names, so one of those three disks has it, which contradicts "best". This holds whenever the snapshots were taken. [sharing.pml](../spec/sharing.pml) checks it.
+**There is no latch if three current disks each hold their own voter's final shutdown notice.** Such a disk has all that its voter ever acknowledged. Suppose that some entry beyond the best log has committed, and take the first. Its quorum was three of the voters that the best log names, so one of those three disks has it, which contradicts "best". This holds whenever the snapshots were taken, unless an operator has since founded an era on the three alone. [sharing.pml](../spec/sharing.pml) checks it.
 
 A notice counts only if a member stored it beside an undisturbed log. A claimant stores its last key's notice too, and may do so on a disk that was swapped under it. So the stored notice has a flag, `Final`, which earlier builds neither write nor read.
 
@@ -37,6 +37,6 @@ A notice counts only if a member stored it beside an undisturbed log. A claimant
 | ask Kubernetes for the pods' nodes | not built. Voters would need its API. An acceptance is taken at its word |
 
 **Cost.** Three shared hosts that crash while another runs on need `recover`, and so does a power cut while two are down. Promise 5 goes before promise 4 there. Accepting the sharing used to end such a latch, so `recover --not-restored` now takes the operator's word for that one outage, and keeps the records. Without it they are in doubt, and every group needs a recovery too.
-A voter of `edbca18c` that coordinates during an upgrade still applies its own weaker rule, and no longer finds its kind of evidence on upgraded disks.
+A voter of `edbca18c` that coordinates during an upgrade still applies its own weaker rule. So upgraded voters [store every split in the form that it heeds](bugs/a-restart-cleared-the-latch-of-shared-hosts.md#five-ways-to-forget-a-split).
 
 **Acceptance is `witness_hosts = []`.** A setting of its own would read better. But the last release refuses a file with an unknown setting, so it could not be published before or during an upgrade, and would close the way back.

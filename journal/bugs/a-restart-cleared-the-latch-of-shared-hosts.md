@@ -28,3 +28,21 @@ Two losses stayed open in a fleet that had accepted sharing: a quick switch to c
 **Fix.** Acceptance now only permits the layout. Every witness that shares, or whose fleet says that it may, has [the strict rule](../witnesses-beside-data.md#one-rule-for-all-who-share).
 
 **Tests.** `TestAQuickSwapOfThreeSharedHostsLatches` and `TestThreeSharedHostsThatAreRestoredWhileTwoAreDownLatch` were the open bugs' tests. `TestOnlyAFleetOnSeveralMachinesMayShareThem` has the pods, and `TestWitnessesThatShareHostsLatchWhenThreeOfThoseStartAgain` both ways out, on real processes under load.
+
+## Five ways to forget a split
+
+Two new testers (models) found these in the strict rule. In each, three hosts were restored, and the witness restarted without a saved write. The last was shown up to the missing latch, on real processes, and the others in the simulator.
+
+| what happened | cause | fix | test |
+|---|---|---|---|
+| the leader's disk was replaced by an empty one | only the leader stored the split | it tells its followers, which store it too | `TestSharedHostsThatRanAloneRememberItWithoutTheirLeadersDisk` |
+| the snapshots followed an election | a new leader gave silent voters the benefit of the doubt, and cleared the split | only a fourth voter that has answered clears it | `TestSharedHostsThatRanAloneRememberItThroughAnElection` |
+| two disks had stalled | their voters answered heartbeats, and so counted | a voter counts only if it also stores the log | `TestSharedHostsRememberThatTheyRanBesideTwoStalledDisks` |
+| a copy went file by file across a shutdown | it had a final notice beside a shorter log | the notice says where its log ends | `TestNoticesThatWereCopiedBesideShorterLogsDoNotVouchForSharedHosts` |
+| two hosts had been upgraded, and one of `edbca18c` coordinated | that heeds only a split marked `unseen`, which upgraded voters no longer wrote | every split has the mark | `TestAnOlderCoordinatorHeedsASplitThatUpgradedHostsRemember` |
+
+The leader's word travels in the `Reject` field of appends and heartbeats, which `edbca18c` ignores. A spare bit of the pace byte would not do, since that release compares the whole byte. The word has three values, because a new leader that said "no split" would clear its followers' too.
+
+**Cost.** Two voters that lag for a second and a half count as a split, so a power cut just then needs an operator. An upgraded follower of an older leader hears no word, and keeps a split until an upgraded voter leads.
+
+**What is left.** A leader takes 1.35 s to notice the two, so snapshots from within that time show nothing. A shorter wait would only narrow that, and would latch every power cut that is not quite simultaneous. And if three shut down, are copied, and then go on alone by an operator's `recover`, their copies and the two old disks are just those of a planned shutdown. The limit now names both.

@@ -7,4 +7,7 @@ The referee judged seed 740007332 wrongly, in two ways. Both concern only a writ
 - It kept that write, as one with no answer, only if the lost answer was a success. It now keeps it after a failure too.
 - It gave that write the fence of the lost answer. But the surviving attempt may be an earlier one, with another fence. It now tries both, and the write still takes effect at most once.
 
-With both changes the seed passes at `edbca18c`. `TestTheClientsAreStillJudgedAfterALossyRecover` still passes. No second reader has checked this yet.
+With both changes the seed passes at `edbca18c`. `TestTheClientsAreStillJudgedAfterALossyRecover` still passes.
+
+**A second reader (a model) agrees, with one correction.** `MOVED` was wrong, and `UNKNOWN` is required just as exactly. But the first test had also checked that the redirect names another leader, and that went with it. It now sends a read too, and requires that of the read.
+The referee is looser only where it must be. It keeps a failed write only if the surviving history, the founder's log or an adopted tail has its ID, since `history` is cut at each founding. Both fences are tried for one call, which is used up either way. The price is that such a write's fence goes unchecked, even where the told attempt is the one that survived.

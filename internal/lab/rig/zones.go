@@ -105,6 +105,16 @@ func (z *Zones) PowerOff(hosts ...string) {
 	}
 }
 
+// ShutDown stops some hosts in good order, one after another.
+func (z *Zones) ShutDown(hosts ...string) {
+	z.t.Helper()
+	for _, host := range hosts {
+		z.must(z.ups[host].Process.Signal(syscall.SIGTERM))
+		z.must(z.ups[host].Wait())
+		delete(z.ups, host)
+	}
+}
+
 // PowerOn starts hosts again, once their last processes have let go of their ports.
 func (z *Zones) PowerOn(hosts ...string) {
 	z.t.Helper()
