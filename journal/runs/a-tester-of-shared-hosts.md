@@ -11,6 +11,7 @@ A model that had not written the code tested the latch of witnesses that share t
 | two hosts lose power, and the other three 0, 0.5 or 1 s later (simulator, one seed each) | restarts |
 | the same, 1.4 to 3 s later | latches. The manual had said two seconds |
 | three of five real hosts get SIGTERM in turn, under a checked load | restarts |
+| three voters of a witness are killed, on loopback and on one host, with sharing accepted (real processes) | restarts |
 | a replayed notice (read) | it names one boot key, and counts only for the voter that the best log seats |
 | `--not-restored` beside running clones (read) | voters that could be a quorum unseen must still be named in `--dead`, and the plan's ID covers the records' fate. Beyond that, a false word loses writes, as the flag says |
 
