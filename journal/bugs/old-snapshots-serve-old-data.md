@@ -35,5 +35,9 @@ Both rules apply only once credentials have been retired, so no voter of `edbca1
 **Rotation alone did not protect a fleet that an earlier release had parted,** though the changelog advised it: that is the fourth option above. `muster user retire` now makes the list. Doing so in every `upgrade --finish` would cost a rotation to fleets that never shared.
 Test: `TestHostsThatGoBackPastAPartingByTheLastReleaseAdmitNoClient`.
 
+**One `apply` that parted the witnesses and changed the password locked every healthy host out,** since each took itself for restored. Such a change now retires its own new credentials too. Test: `TestAnEditThatPartsTheWitnessesAndChangesThePasswordLocksNoHostOut`.
+
+Without the list, the test of `939c3e24` fails because nothing asks for a rotation, and the old password then reads old data. That release also refuses a later bundle for the `witness_hosts` in its `fleet.toml`.
+
 **The limit's proof holds.** A power cut can be of any length, so clocks do not tell the runs apart. An operator's key is not rotated, and `status` did read the restored hosts, so the limit now names those commands.
 The proof does not cover a client with a later credential, which is why the two finds above are bugs. These rules are outside the simulator, which has no files or logins, so they have mutants and no model.

@@ -13,5 +13,12 @@ A model did this, on real processes on one crowded machine. It did not write the
 | a parcel from this build to `edbca18c`, and one whose source's leader is killed as the target returns | both arrived whole |
 | the network policy, by reading | it lets the namespace's pods reach each other's HTTP ports |
 | the advice about ports, by reading | `status` and the runbook named one direction, and `SECURITY.md` closed the ports to voters. Corrected |
+| five mixes of hosts from before a parting, after it and after the rotation, with the later witnesses down | 325 reads with the new credential, all refused |
+| a parting by `host remove` | `status` asked for the rotation |
+| one `apply` that parts the witnesses and changes the password, on folders alone | **healthy hosts refused it.** Mended |
+| the source's HTTP ports drop every packet for 20 s | once they were open, `status` named the address that had timed out, and the move then ended |
+| `test/upgrades`, once whole, and its new tests twice more | no failure |
 
-Not tried: hosts that go back to different times, a parting by `apply` or `host remove`, a blocked HTTP port, and anything on Kubernetes.
+Nothing was tried on Kubernetes.
+
+**A lead, not tried.** A voter judges a witness's members when they are announced, and not when its own files change. A restored host that took a bundle from between the parting and the rotation, and then a later one before its neighbours had the first, might keep its links to the restored witness.

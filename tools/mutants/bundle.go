@@ -24,7 +24,7 @@ var bundleMutants = []mutant{
 			{"config/fleet/members.go", "generation < member.Generation", "generation < member.Generation && member.Key == nil"},
 		}},
 	{"snapshots: a parting retires no credential", inFleet + leftBehind, []edit{
-		{"config/fleet/oldsnapshots.go", "list.Retire(had.Credentials()...)", "_ = had"},
+		{"config/fleet/oldsnapshots.go", "d.files[usersPath] = list.Text()", ""},
 	}},
 	{"snapshots: a host from before a parting learns later credentials", inFleet + leftBehind, []edit{
 		{"config/fleet/oldsnapshots.go", "own == nil || !list.HasSuccessors()", "true || !list.HasSuccessors()"},

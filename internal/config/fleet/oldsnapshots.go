@@ -74,6 +74,9 @@ func (d *draft) listRetired() error {
 			return fmt.Errorf("%s: %w", usersPath, err)
 		}
 		list.Retire(had.Credentials()...)
+		if len(d.merged) == 0 { // every host has yet to take this change, and would refuse a successor in it
+			list.Retire(list.Credentials()...)
+		}
 		d.files[usersPath] = list.Text()
 	}
 	return nil

@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"testing"
 
 	"example.com/muster/internal/config/bundle"
@@ -10,6 +12,12 @@ import (
 
 // part moves the witnesses' voters of [onHosts] to hosts of their own.
 func part(t *testing.T, c *Config) {
+	t.Helper()
+	next := planParting(t, c)
+	ok(t, must(Load(c.Dir)).Publish(t.Context(), "rebalance", next))
+}
+
+func planParting(t *testing.T, c *Config) *Config {
 	t.Helper()
 	for slot := range Slots {
 		ok(t, must(Load(c.Dir)).AddWitnessHost(t.Context(), Host{Name: fmt.Sprint("w", slot)}))
@@ -21,7 +29,17 @@ func part(t *testing.T, c *Config) {
 			next = next.Relocated(Relocation{Voter: Voter{group, slot}, To: fmt.Sprint("w", slot)})
 		}
 	}
-	ok(t, c.Publish(t.Context(), "rebalance", next))
+	return next
+}
+
+func TestAnEditThatPartsTheWitnessesAndChangesThePasswordLocksNoHostOut(t *testing.T) {
+	c := onHosts(t)
+	host, next := joined(t, c, "h0"), planParting(t, c)
+	offer(t, c, host, bundle.Newer)
+	text := must(Load(c.Dir)).edit(string(must(os.ReadFile(c.path(configFile)))), next)
+	ok(t, os.WriteFile(c.path(configFile), text, public), os.WriteFile(c.PasswordsPath(), []byte(strings.Repeat("new", 10)+"\n"), 0o600))
+	ok(t, apply(t, c, ApplyOptions{Force: true}))
+	offer(t, c, host, bundle.Newer)
 }
 
 func TestAHostFromBeforeAPartingLearnsNoLaterCredential(t *testing.T) {
