@@ -19,6 +19,7 @@ var smallWitnessBounds = []check{
 	{"parcel", ""},
 	{"pledge", ""},
 	{"salvage", ""},
+	{"forks", ""},
 	{"consumers", ""},
 	{"rivals", ""},
 	{"rivals", "LOST"},
@@ -96,6 +97,8 @@ var witnessMutants = []mutant{
 	{"a founder does without its salvage", check{"salvage", "FOUNDED_WITHOUT_PIECES"}, "kept_or_given_up"},
 	{"a copy is set aside before it is taken", check{"salvage", "HOLDER_FIRST"}, "kept_or_given_up"},
 	{"a hash slot starts empty unasked", check{"salvage", "EMPTY_UNASKED"}, "kept_or_given_up"},
+	{"copies rank by their last entries", check{"forks", "BY_LAST_ENTRY"}, "the_winner_has_every_write"},
+	{"an era is known by its number", check{"forks", "ERAS_BY_NUMBER"}, "the_winner_has_every_write"},
 
 	{"two final notices excuse a split", check{"sharing", "NOTICES=2"}, "no_saved_write_is_lost"},
 	{"an earlier voter's notice is final", check{"sharing", "ANY_INCARNATION"}, "no_saved_write_is_lost"},

@@ -88,7 +88,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) || plan.GivesUpCopies() && !c.GiveUpCopies {
+	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) || len(plan.Forks()) > 0 || plan.GivesUpCopies() && !c.GiveUpCopies {
 		return c.propose(client, plan)
 	}
 	if err := recovery.Recover(bounded, client, plan, files...); err != nil {
@@ -180,7 +180,7 @@ func (c *recoverCmd) which() string {
 
 // plan returns a plan that would recover at least one group or witness.
 func (c *recoverCmd) plan(ctx context.Context, client *admin.Client, files recovery.Salvages) (*rescue.Plan, error) {
-	choices := recovery.Choices{Side: c.Side, ForgetRecords: c.ForgetRecords, NotRestored: c.NotRestored, Dead: c.Dead, Salvaged: files}
+	choices := recovery.Choices{Side: c.Side, ForgetRecords: c.ForgetRecords, NotRestored: c.NotRestored, Dead: c.Dead, Salvaged: files, Copies: c.Copy}
 	if !c.All {
 		number, _ := groupOrWitness(client.Config, &c.Group, c.Witness)
 		plan, err := recovery.NewPlan(ctx, client, choices, number)
@@ -226,6 +226,9 @@ func (c *recoverCmd) propose(client *admin.Client, plan *rescue.Plan) error {
 	flags += c.salvagedFlags.String() + plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {
 		return refuseUnlessDead(client.Command("recover", "%s", flags))
+	}
+	if forks := plan.Forks(); len(forks) > 0 {
+		return refuseUnlessChosen(client, flags, forks[0])
 	}
 	if plan.GivesUpCopies() && !c.GiveUpCopies {
 		return refuseUnlessGivenUp(client, flags)

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/backups"
 	"example.com/muster/internal/operate/recovery"
+	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/store/backup"
 )
 
@@ -54,6 +55,7 @@ func (c *salvageCmd) save(ctx context.Context, options backups.BackupOptions) (*
 // salvagedFlags are how a recover is told of the sessions that only an earlier owner's disks have.
 type salvagedFlags struct {
 	Salvaged []string `sep:"none" placeholder:"PATH" help:"What muster salvage has written, or - for standard input. It may be repeated. Hash slots that a log lacks get their latest copy."`
+	Copy     []string `sep:"none" placeholder:"NAME" help:"Where the copies of a hash slot have forked, take this one. Without it the plan lists them. It may be repeated, and the first that applies wins."`
 	Identity string   `placeholder:"FILE" help:"The age identity file, if that is encrypted."`
 	// GiveUpCopies saves fetching old disks. It is off because those may have the only copy of some sessions. Turn it
 	// on if they are gone, or too old to be of use. See journal/bugs/a-rollback-across-two-moves-lost-sessions.md.
@@ -82,10 +84,23 @@ func (f salvagedFlags) String() (flags string) {
 	if f.Identity != "" {
 		flags += " --identity " + admin.ShellWord(f.Identity)
 	}
+	for _, name := range f.Copy {
+		flags += " --copy " + admin.ShellWord(name)
+	}
 	if f.GiveUpCopies {
 		flags += " --give-up-copies"
 	}
 	return flags
+}
+
+// refuseUnlessChosen follows a plan that has a fork. flags are those of the recover so far.
+func refuseUnlessChosen(c *admin.Client, flags string, fork *rescue.Fork) error {
+	var commands string
+	for _, one := range fork.Copies {
+		commands += "\n  " + c.Command("recover", "%s --copy %s", flags, admin.ShellWord(one.Name()))
+	}
+	return fmt.Errorf(`%w, as the plan says under "Forked".
+Nothing has been changed. Name the one that clients wrote to. What only the others have will be lost:%s`, rescue.ErrForked, commands)
 }
 
 // refuseUnlessGivenUp follows a plan that may lose sessions which some disk has. flags are those of the recover so far.

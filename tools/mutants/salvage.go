@@ -1,6 +1,6 @@
 package main
 
-const salvagePlan = "operate/rescue/salvage.go"
+const salvagePlan, forksPlan = "operate/rescue/salvage.go", "operate/rescue/forks.go"
 
 // salvageMutants break the rules by which a recover keeps the sessions that only an earlier owner has.
 var salvageMutants = []mutant{
@@ -14,19 +14,31 @@ var salvageMutants = []mutant{
 		{"operate/rescue/redo.go", "holders[g] = p.holdersFor(g)", "holders[g] = nil"},
 	}},
 	{"salvage: any copy will do", "TestASalvageTakesTheLatestCopy", []edit{
-		{salvagePlan, "c.rank(hashSlot) > best.rank(hashSlot)", "(best == nil || c.rank(hashSlot) < best.rank(hashSlot))"},
+		{forksPlan, "cmp.Compare(c.rank(hashSlot), other.rank(hashSlot))", "cmp.Compare(other.rank(hashSlot), c.rank(hashSlot))"},
 	}},
 	{"salvage: a frozen parcel is left out", "TestATargetThatCanAwaitNoParcelTakesItFromItsServingSource", []edit{
 		{"store/session/export.go", "e.appendParcels(e.appendReplies(buf))", "e.appendReplies(buf)"},
 	}},
 	{"salvage: a group that has just been recovered hides no copy", "TestNoPlanGivesUpACopyWithoutSayingSo", []edit{
-		{salvagePlan, "return !isSavedBefore(r.Era)", "return false"},
+		{salvagePlan, "return !isSavedBefore(era)", "return false"},
 	}},
 	{"salvage: a file from after a recovery stands for what that set aside", "TestALogThatWasSavedAfterItsRecoveryStandsForNoCopy", []edit{
-		{salvagePlan, "isSavedBefore(r.Era)", "isSavedBefore(math.MaxUint64)"},
+		{salvagePlan, "isSavedBefore(era)", "isSavedBefore(math.MaxUint64)"},
 	}},
 	{"salvage: a recovered source's parcel is always the best", "TestASavedLogGoesBeforeTheParcelOfASourceThatWasRecoveredOnLess", []edit{
-		{salvagePlan, "c.Last.Compare(parcels.Last) <= 0", "true"},
+		{salvagePlan, "return own == nil || !own.contains(best, hashSlot)", "return own == nil"},
+	}},
+	{"salvage: copies rank by their last entries", "TestOfTwoSavedLogsOnlyOneThatContainsTheOtherWinsUnasked", []edit{
+		{forksPlan, "c.Descent.Contains(hashSlot, other.Descent.Log)", "c.Last.Compare(other.Last) >= 0"},
+	}},
+	{"salvage: a later epoch always wins", "TestALaterEpochWinsUnaskedOnlyIfItDescendsFromTheSavedLog", []edit{
+		{forksPlan, "order > 0 && inService", "order > 0 && (inService || true)"},
+	}},
+	{"salvage: the operator's choice is not followed", "TestTheOperatorChoosesBetweenASavedLogAndASourceThatWasRecoveredOnLessAndHasLatchedAgain", []edit{
+		{forksPlan, "winner == nil || c.contains(winner, hashSlot)", "true"},
+	}},
+	{"salvage: any saved log lets its group delete a copy", "TestASavedLogThatLacksWritesDoesNotLetItsGroupDeleteThem", []edit{
+		{salvagePlan, " && c.contains(own, hashSlot)", ""},
 	}},
 	{"salvage: empty disks make a move again", "TestNoMoveIsMadeAgainFromEmptyDisks", []edit{
 		{"operate/rescue/redo.go", " || !source.hasEntries()", ""},

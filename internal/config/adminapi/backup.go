@@ -54,6 +54,8 @@ type Cut struct {
 	AwaitsRepair bool `json:"awaits_repair,omitzero"`
 	// Last is where the log of a copy ends.
 	Last storage.EntryID `json:"last,omitzero"`
+	// Descent is which writes a copy includes.
+	Descent keyspace.Descent `json:"descent,omitzero"`
 }
 
 const (

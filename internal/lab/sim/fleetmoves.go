@@ -35,11 +35,13 @@ func hashSlotOf(key []byte) keyspace.Range {
 	return keyspace.Range{First: keyspace.HashSlot(key), Last: keyspace.HashSlot(key)}
 }
 
-// awaitsAgain reports whether a process of a move's source has yet to get back some of its hash slots, which a recover has had sent again.
+// awaitsAgain reports whether a move takes a hash slot onward from an epoch that a recover has had sent again, and which a process of its source has yet to get.
 func (f *Fleet) awaitsAgain(p *Process, m *keyspace.Move) bool {
 	return slices.ContainsFunc(f.awaitedAgain, func(r keyspace.Range) bool {
-		return r.Group == m.Source && m.Overlaps(&keyspace.Move{HashSlots: []keyspace.Range{r}}) &&
-			p.voter.Sessions().OwnershipIn(m.FirstGroups, m.Source).Map.IsBehind(r)
+		return r.Group == m.Source && slices.ContainsFunc(m.HashSlots, func(ordered keyspace.Range) bool {
+			both := keyspace.Range{First: max(r.First, ordered.First), Last: min(r.Last, ordered.Last), Group: r.Group, Epoch: r.Epoch}
+			return both.First <= both.Last && ordered.Epoch > r.Epoch && p.voter.Sessions().OwnershipIn(m.FirstGroups, m.Source).Map.IsBehind(both)
+		})
 	})
 }
 

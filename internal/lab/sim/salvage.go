@@ -47,9 +47,9 @@ func (f *Fleet) Salvage(found ...rescue.Finding) (saved []rescue.Copy) {
 	for _, finding := range found {
 		f.awaitCall("the log is read", func(done func()) {
 			f.Groups[finding.Group.Number].readCopy(finding.Survey, keyspace.Even(1).Ranges(), func(c voter.Copy, items []byte) {
-				name := fmt.Sprint("salvage ", len(f.salvages))
+				name := fmt.Sprint("salvage", len(f.salvages))
 				f.salvages[name] = items
-				saved = append(saved, rescue.Copy{Group: finding.Group.Number, HashSlots: c.HashSlots, Last: c.Last, Saved: name})
+				saved = append(saved, rescue.Copy{Group: finding.Group.Number, HashSlots: c.HashSlots, Last: c.Last, Descent: c.Descent, Saved: name})
 				done()
 			})
 		})

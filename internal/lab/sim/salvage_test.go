@@ -20,6 +20,7 @@ func stillHas(f *Fleet, group int, key string) (reply Reply) {
 }
 
 func carryOut(f *Fleet, plan *rescue.Plan) {
+	f.Require("the plan needs no choice", len(plan.Forks()) == 0)
 	f.Require("the plan gives up no copy", !plan.GivesUpCopies())
 	for _, part := range slices.Concat(plan.Stages...) {
 		f.Require("the plan starts no hash slot empty", len(part.Missing) == 0)
@@ -258,7 +259,11 @@ func TestASavedLogGoesBeforeTheParcelOfASourceThatWasRecoveredOnLess(t *testing.
 				f.Await("the source serves", f.allReady)
 				e := awaitRecoveryPlan(f.Groups[1]).Evidence
 				e.Saved = saved
-				carryOut(f, rescue.NewPlan(f.operator(), e, false))
+				if disks == "older" { // which has gone on without the saved log's last writes
+					carryOut(f, choosing(f, e, saved[0].Name()))
+				} else {
+					carryOut(f, rescue.NewPlan(f.operator(), e, false))
+				}
 				stillHas(f, 1, "{ue}later")
 				if disks == "the same" {
 					kept()

@@ -114,7 +114,7 @@ func (w *World) readWinner(f rescue.Finding, then func(rescue.Finding)) {
 	w.reachSlot(f.Survey, f.Survey.Winner, func(p *Process) {
 		p.input(func(now time.Duration) {
 			if log, err := p.voter.LoggedHolding(now); err == nil {
-				f.Log = &log.Holding
+				f.Log, f.Arrivals = &log.Holding, log.Arrivals
 				w.After(w.latency(), func() { then(f) })
 			}
 		})

@@ -51,7 +51,7 @@ func Salvage(ctx context.Context, c *admin.Client, o BackupOptions) (*backup.Bac
 			if err != nil {
 				return err
 			}
-			if err := addCopy(ctx, w, backup.Part{Group: f.Group.Number, HashSlots: cut.HashSlots, Last: cut.Last}, pieces); err != nil {
+			if err := addCopy(ctx, w, backup.Part{Group: f.Group.Number, HashSlots: cut.HashSlots, Last: cut.Last, Descent: cut.Descent}, pieces); err != nil {
 				return err
 			}
 		}
@@ -59,7 +59,7 @@ func Salvage(ctx context.Context, c *admin.Client, o BackupOptions) (*backup.Bac
 	})
 }
 
-// SalvageDisks saves the latest log of each group that has one in some data directories. It needs no fleet, and writes nothing to those.
+// SalvageDisks saves, for each group in some data directories, the log that contains its others. It needs no fleet, and writes nothing to those.
 // It says what it has left unread.
 func SalvageDisks(ctx context.Context, p admin.Printer, paths []string, o BackupOptions) (*backup.Backup, error) {
 	var logs []storedLog
@@ -76,8 +76,19 @@ func SalvageDisks(ctx context.Context, p admin.Printer, paths []string, o Backup
 		return nil, fmt.Errorf("those disks are of two fleets, %s and %s", logs[0].Fleet, logs[i].Fleet)
 	}
 	return o.salvage(logs[0].Fleet, func(w *backup.Writer) error {
-		for _, l := range slices.CompactFunc(logs, func(a, b storedLog) bool { return a.Group == b.Group }) {
-			if err := l.addTo(ctx, w); err != nil {
+		var latest keyspace.Lineage
+		for i, l := range logs {
+			state, err := replica.Load(l.disk, l.log, 0)
+			if err != nil {
+				return fmt.Errorf("%v: %w", l.Identity, err)
+			}
+			state.WholeLog()
+			if i == 0 || logs[i-1].Group != l.Group {
+				latest, err = state.Lineage(l.Group), addLog(ctx, w, l.Group, state)
+			} else if !latest.Continues(state.Lineage(l.Group)) {
+				err = errForked(logs, l.Group)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -85,9 +96,20 @@ func SalvageDisks(ctx context.Context, p admin.Printer, paths []string, o Backup
 	})
 }
 
+// errForked leaves the choice to a recover, which shows what each copy has.
+func errForked(logs []storedLog, group int) error {
+	var commands string
+	for i, l := range logs {
+		commands += fmt.Sprintf("\n  muster salvage --data %s --to FOLDER-%d", admin.ShellWord(l.path), i+1)
+	}
+	return fmt.Errorf("no log of group %d on those disks is known to contain the others, as if one were from a trial. "+
+		"Save each by itself, and give all the folders to `muster recover`:%s", group, commands)
+}
+
 // A storedLog is the best that one voter has in a directory.
 type storedLog struct {
 	storage.Identity
+	path string
 	disk *storage.Dir
 	log  *storage.LogInfo
 }
@@ -135,7 +157,7 @@ func logsIn(path string) (logs []storedLog, _ error) {
 		if err != nil {
 			return nil, err
 		} else if found.Log != nil {
-			logs = append(logs, storedLog{id, disk, found.Log})
+			logs = append(logs, storedLog{id, path, disk, found.Log})
 		}
 	}
 	if len(logs) == 0 {
@@ -144,13 +166,9 @@ func logsIn(path string) (logs []storedLog, _ error) {
 	return logs, nil
 }
 
-func (l storedLog) addTo(ctx context.Context, w *backup.Writer) error {
-	state, err := replica.Load(l.disk, l.log, 0)
-	if err != nil {
-		return fmt.Errorf("%v: %w", l.Identity, err)
-	}
-	store := state.WholeLog()
-	part, export := backup.Part{Group: l.Group, HashSlots: store.Claims(l.Group), Last: l.log.Last}, store.ExportCopy(store.Claims(l.Group))
+func addLog(ctx context.Context, w *backup.Writer, group int, state *replica.Replica) error {
+	part := backup.Part{Group: group, HashSlots: state.Sessions.Claims(group), Last: state.Applied, Descent: state.Descent(group)}
+	export := state.Sessions.ExportCopy(part.HashSlots)
 	pieces, sink := io.Pipe()
 	go func() {
 		defer export.Close()

@@ -21,7 +21,7 @@ func Examine(ctx context.Context, c *admin.Client, side string, numbers []int) [
 	_ = admin.ForEach(numbers, func(number int) error {
 		f := survey(ctx, c, number, side)
 		if f.NeedsLog() {
-			f.Log, f.Err = readWinner(ctx, c, f.Survey)
+			f.Log, f.Arrivals, f.Err = readWinner(ctx, c, f.Survey)
 		}
 		found[slices.Index(numbers, number)] = f
 		return nil
@@ -58,9 +58,9 @@ func survey(ctx context.Context, c *admin.Client, number int, side string) (f re
 }
 
 // readWinner returns what the log holds from which a survey would go on.
-func readWinner(ctx context.Context, c *admin.Client, survey *orders.Plan) (*keyspace.Holding, error) {
+func readWinner(ctx context.Context, c *admin.Client, survey *orders.Plan) (*keyspace.Holding, []keyspace.Arrival, error) {
 	if survey.Slots[survey.Winner].Last.Index == 0 {
-		return &keyspace.Holding{Group: survey.Group}, nil
+		return &keyspace.Holding{Group: survey.Group}, nil, nil
 	}
 	winner, log := survey.Slots[survey.Winner].Process, new(voter.Logged)
 	for {
@@ -73,9 +73,9 @@ func readWinner(ctx context.Context, c *admin.Client, survey *orders.Plan) (*key
 			err = log.Holding.Check()
 		}
 		if err == nil {
-			return &log.Holding, nil
+			return &log.Holding, log.Arrivals, nil
 		} else if !admin.Busy(err) || g.Leader() != nil || !admin.Pause(ctx, admin.PollEvery) {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 }

@@ -42,7 +42,7 @@ func TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy(t *testing.T) {
 		m.Caller.Plain = hiddenVoter{f, winner}
 		var plan orders.Plan
 		plan.Slots[0].Process, plan.Slots[0].Last.Index = winner, 1
-		if holding, err := readWinner(f.T.Context(), m.Client, &plan); holding == nil || err != nil {
+		if holding, _, err := readWinner(f.T.Context(), m.Client, &plan); holding == nil || err != nil {
 			t.Errorf("it heard %v: %v", holding, err)
 		}
 	})

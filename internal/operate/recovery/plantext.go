@@ -2,11 +2,14 @@ package recovery
 
 import (
 	"fmt"
+	"math"
+	"strings"
 
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // fullPlansUpTo is the most groups whose recovery is shown slot by slot.
@@ -30,9 +33,12 @@ func PrintPlan(p admin.Printer, plan *rescue.Plan) {
 			continue
 		}
 		printRecords(p, g)
-		if last := plan.LaterSaved(g); last.Index > 0 {
-			p.Printf("  %s a saved log of this group goes further than its disks, to entry %d of term %d. To keep those writes, start a voter on the disk "+
-				"that it was read from. If that is gone, move this group's disks away, and start its voters on empty ones.\n", p.Alarm("Not used:"), last.Index, last.Term)
+		for _, c := range plan.Unused(g) {
+			printUnused(p, g, &c)
+		}
+		if len(g.Forks) > 0 {
+			printForks(p, g.Forks)
+			continue
 		}
 		printLosses(p, g)
 		closesAliases = closesAliases || g.Lossy
@@ -153,10 +159,7 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 }
 
 func printSalvaged(p admin.Printer, s rescue.Salvage) {
-	source := fmt.Sprintf("the log of group %d", s.From.Group)
-	if s.From.Saved != "" {
-		source = fmt.Sprintf("the saved log of group %d, to entry %d of term %d", s.From.Group, s.From.Last.Index, s.From.Last.Term)
-	}
+	source := describeCopy(s.From)
 	for _, r := range s.HashSlots {
 		sessions := "their sessions"
 		if s.From.Contents != nil {
@@ -164,6 +167,51 @@ func printSalvaged(p admin.Printer, s rescue.Salvage) {
 		}
 		p.Printf("  %s hash slots %d-%d get %s from %s, with new fences, and without any later write.\n", p.Alarm("Salvaged:"), r.First, r.Last, sessions, source)
 	}
+}
+
+func describeCopy(c *rescue.Copy) string {
+	if c.Saved == "" {
+		return fmt.Sprintf("the log of group %d", c.Group)
+	}
+	return fmt.Sprintf("the saved log of group %d in %s, to entry %d of term %d", c.Group, c.Path, c.Last.Index, c.Last.Term)
+}
+
+func printUnused(p admin.Printer, g *rescue.GroupPlan, c *rescue.Copy) {
+	how := "goes further than its disks"
+	if !c.Descent.Log.Continues(g.Survey.Lineage) {
+		how = "is not known to be of the same history as its disks, so each may have writes that the other lacks"
+	}
+	p.Printf("  %s %s, %s. To keep that log, start a voter on the disk that it was read from. "+
+		"If that is gone, move this group's disks away, and start its voters on empty ones.\n", p.Alarm("Not used:"), describeCopy(c), how)
+}
+
+func printForks(p admin.Printer, forks []*rescue.Fork) {
+	for _, f := range forks {
+		var ranges []string
+		for _, r := range f.HashSlots {
+			ranges = append(ranges, fmt.Sprintf("%d-%d", r.First, r.Last))
+		}
+		p.Printf("  %s each of these copies of hash slots %s may have writes that the others lack.\n", p.Alarm("Forked:"), strings.Join(ranges, ","))
+		for _, c := range f.Copies {
+			p.Printf("    %s is %s", c.Name(), describeCopy(c))
+			if c.Contents != nil {
+				p.Printf(", with %s there", admin.Count(c.Contents.SessionsIn(f.HashSlots...), "session"))
+			}
+			p.Printf(".%s\n", describeEras(c.Descent.Log))
+		}
+	}
+}
+
+// describeEras shows where two logs part, if that was lately.
+func describeEras(log keyspace.Lineage) (text string) {
+	for _, s := range log[max(0, len(log)-3):] {
+		text += fmt.Sprintf(" Era %d-%x from entry %d", s.Era, s.Founding[:2], s.First)
+		if s.Last < math.MaxUint64 {
+			text += fmt.Sprintf(" to %d", s.Last)
+		}
+		text += "."
+	}
+	return text
 }
 
 func printSlots(p admin.Printer, survey *orders.Plan) {

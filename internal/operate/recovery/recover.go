@@ -29,6 +29,8 @@ type Choices struct {
 	Dead rescue.Dead
 	// Salvaged have copies of hash slots, for the logs that lack them.
 	Salvaged Salvages
+	// Copies names those that are to win where they have forked.
+	Copies []string
 }
 
 // OperatorOf returns what package rescue needs of a client's folder.
@@ -47,7 +49,7 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 	if err != nil {
 		return nil, err
 	}
-	e := rescue.Evidence{Found: Examine(ctx, c, choices.Side, numbers), Saved: saved}
+	e := rescue.Evidence{Found: Examine(ctx, c, choices.Side, numbers), Saved: saved, Chosen: choices.Copies}
 	for _, f := range e.Found {
 		if choices.NotRestored && f.Survey != nil {
 			f.Survey.SharedHosts = false
@@ -114,6 +116,9 @@ func awaitsDead(c *admin.Client, g *admin.Group, dead rescue.Dead) bool {
 
 // Recover carries out a confirmed plan, and waits until its groups serve. The files are those that it was made with.
 func Recover(ctx context.Context, c *admin.Client, plan *rescue.Plan, files ...*backup.Backup) error {
+	if len(plan.Forks()) > 0 {
+		return rescue.ErrForked
+	}
 	if err := Pledge(ctx, c, plan.Pledger()); err != nil {
 		return err
 	}

@@ -34,7 +34,9 @@ func (files Salvages) copies(ctx context.Context, fleet string) (copies []rescue
 			return nil, err
 		}
 		for i, part := range b.Parts {
-			copies = append(copies, rescue.Copy{Group: part.Group, HashSlots: part.HashSlots, Last: part.Last, Contents: tallies[i], Saved: b.ID})
+			copies = append(copies, rescue.Copy{
+				Group: part.Group, HashSlots: part.HashSlots, Last: part.Last, Descent: part.Descent, Contents: tallies[i], Saved: b.ID, Path: b.Dir,
+			})
 		}
 	}
 	return copies, nil

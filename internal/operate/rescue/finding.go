@@ -24,8 +24,9 @@ type Finding struct {
 	Survey      *orders.Plan
 	Coordinator string
 	Err         error
-	// Log is what the winning log holds, if [Finding.NeedsLog].
-	Log *keyspace.Holding
+	// Log is what the winning log holds, if [Finding.NeedsLog], and Arrivals is how its hash slots came.
+	Log      *keyspace.Holding
+	Arrivals []keyspace.Arrival
 }
 
 // A survey is repeated for a while if someone is missing who will probably answer soon. A plan

@@ -25,6 +25,8 @@ type Evidence struct {
 	// Witnesses must verify each order, and Saved are the copies in the files that the operator has given.
 	Witnesses []*admin.Group
 	Saved     []Copy
+	// Chosen names the copies that the operator prefers where they have forked. See forks.go.
+	Chosen []string
 }
 
 // canVerify reports whether every process of some groups, and of the witnesses, knows the orders of a feature level.
@@ -75,6 +77,8 @@ type GroupPlan struct {
 	Salvaged []Salvage
 	// Forgone are the groups whose disks may have later copies of hash slots that it lacks. NeededBy are those that may lack what it deletes.
 	Forgone, NeededBy []int
+	// Forks are the copies between which the operator has yet to choose. While it has any, the rest means nothing.
+	Forks []*Fork
 	// AwaitsBuild means that it could take some copy, but for a process of an earlier release.
 	AwaitsBuild bool
 	// Redo comes before its [Recovery]. It and sendsAgain are for a move that is made again. See redo.go.

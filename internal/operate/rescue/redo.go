@@ -28,6 +28,7 @@ func (p *Plan) redoMoves() {
 		g.Obstacle = p.checkSources(g)
 	}
 	for _, g := range p.Feasible() {
+		p.judgeCopies(g)
 		p.sendAgain(g)
 	}
 	holders := map[*GroupPlan][]int{}
@@ -145,7 +146,7 @@ func (p *Plan) parcelFor(g *GroupPlan, source int) []keyspace.Range {
 		return nil
 	}
 	hashSlots := keyspace.Select(g.Missing, func(hashSlot int) bool {
-		return g.Ownership.Serves(hashSlot) && !p.hasSavedBetter(source, hashSlot, g.Ownership.Map.Epoch(hashSlot))
+		return g.Ownership.Serves(hashSlot) && !p.hasBetter(source, hashSlot, g.Ownership.Map.Epoch(hashSlot))
 	})
 	narrowTo := func(from *keyspace.Ownership) {
 		hashSlots = keyspace.Select(hashSlots, func(hashSlot int) bool { return from.IsFrozen(hashSlot) && from.Map.Agrees(g.Ownership.Map, hashSlot) })

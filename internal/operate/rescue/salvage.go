@@ -8,8 +8,8 @@ import (
 
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/owners"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/orders"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
@@ -27,6 +27,9 @@ type Copy struct {
 	// HashSlots have the epochs at which the group served them, and Last is where the log ends.
 	HashSlots []keyspace.Range
 	Last      storage.EntryID
+	Descent   keyspace.Descent
+	// Path is where the file is, for people.
+	Path string
 	// Contents counts their sessions and bytes, unless it is nil.
 	Contents *keyspace.Holding
 	// Saved names the file that has it. If that is empty, the winner of Survey has it or, if that is nil too, the group's leader.
@@ -34,6 +37,7 @@ type Copy struct {
 	Survey *orders.Plan
 
 	epochs keyspace.Map
+	wins   map[int]bool // the hash slots that should have this copy, or an equal one
 }
 
 // A Salvage is the hash slots that a group takes from one copy.
@@ -63,12 +67,12 @@ func (g *GroupPlan) Founder() int {
 	return slices.IndexFunc(g.Survey.Slots[:], func(s orders.PlanSlot) bool { return s.Present }) // none has a log
 }
 
-// listCopies returns all that are known. Of two at one epoch, the earlier in the list is as good or better.
+// listCopies returns all that are known. Of two that are equal, a plan takes the earlier in the list.
 func (p *Plan) listCopies() (all []*Copy) {
 	c := p.Census
 	add := func(found Copy) {
 		first := keyspace.Even(c.FirstGroups) // see [session.Store.Claims]
-		found.epochs = keyspace.Even(1).Replace(found.HashSlots)
+		found.epochs, found.wins = keyspace.Even(1).Replace(found.HashSlots), map[int]bool{}
 		found.HashSlots = keyspace.Select(found.HashSlots, func(hashSlot int) bool {
 			return found.epochs.Epoch(hashSlot) > 0 || first.Owner(hashSlot) == found.Group
 		})
@@ -80,7 +84,8 @@ func (p *Plan) listCopies() (all []*Copy) {
 	for _, f := range slices.Concat(p.Found, p.Others) {
 		if f.hasEntries() {
 			claims := f.Log.Ownership(c.FirstGroups).Claims()
-			add(Copy{Group: f.Group.Number, HashSlots: claims, Last: f.last(), Contents: f.Log, Survey: f.Survey})
+			descent := keyspace.Descent{Log: f.Survey.Lineage, Arrivals: f.Arrivals}
+			add(Copy{Group: f.Group.Number, HashSlots: claims, Last: f.last(), Descent: descent, Contents: f.Log, Survey: f.Survey})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b *Copy) int { return b.Last.Compare(a.Last) })
@@ -89,40 +94,39 @@ func (p *Plan) listCopies() (all []*Copy) {
 		if o := c.Of(g.Number); o != nil && len(o.Frozen) > 0 && (g.Health.Serving() || f.isSound()) {
 			parcels := Copy{Group: g.Number, HashSlots: keyspace.Select(o.Claims(), o.IsFrozen)}
 			if !g.Health.Serving() {
-				parcels.Survey = f.Survey
-			}
-			at := 0
-			if r := justRecovered(g); r != nil { // it has packed them from the log that it went on from
-				parcels.Last = storage.EntryID{Term: r.LastTerm, Index: r.Index - 1}
-				at = slices.IndexFunc(append(all, &parcels), func(c *Copy) bool { return c.Last.Compare(parcels.Last) <= 0 })
+				parcels.Survey, parcels.Descent.Log = f.Survey, f.Survey.Lineage
+			} else if leader := g.Leader(); leader != nil {
+				parcels.Descent.Log = history.Lineage(leader.Status.Roster, g.Number, storage.EntryID{Term: math.MaxUint64, Index: math.MaxUint64})
 			}
 			add(parcels)
-			all = slices.Insert(all[:len(all)-1], at, all[len(all)-1])
+			all = slices.Insert(all[:len(all)-1], 0, all[len(all)-1])
 		}
 	}
 	return all
 }
 
-// justRecovered returns the founding by which a group has lost writes in this outage, or nil. Its aliases show that, since they wait for every group to serve.
-func justRecovered(g *admin.Group) *roster.Founding {
+// justRecovered returns the era by whose founding a group has lost writes in this outage, or zero. Its aliases show that, since they wait for every group to serve.
+func justRecovered(g *admin.Group) uint64 {
 	for _, r := range g.Unrepaired() {
-		if r.Group != g.Number {
-			continue
+		if r.Group == g.Number {
+			return r.Era
 		}
-		if known := g.Leader().Status.Roster; known != nil {
-			if i := slices.IndexFunc(known.Foundings, func(f roster.Founding) bool { return f.Era == r.Era }); i >= 0 {
-				return &known.Foundings[i]
-			}
-		}
-		return &roster.Founding{Era: r.Era, Index: math.MaxUint64, LastTerm: math.MaxUint64} // no copy is known to be later
 	}
-	return nil
+	return 0
 }
 
-// latest returns the best copy of a hash slot that is not from after some epoch, or nil.
+// has reports whether a copy has a hash slot, and not from after some epoch.
+func (c *Copy) has(hashSlot int, epoch uint32) bool {
+	return keyspace.Contains(c.HashSlots, hashSlot) && c.epochs.Epoch(hashSlot) <= epoch
+}
+
+// latest returns the best copy of a hash slot that is not from after some epoch, or nil. If no winner is among them, it goes by their epochs.
 func latest(copies []*Copy, hashSlot int, epoch uint32) (best *Copy) {
 	for _, c := range copies {
-		if keyspace.Contains(c.HashSlots, hashSlot) && c.epochs.Epoch(hashSlot) <= epoch && c.rank(hashSlot) > best.rank(hashSlot) {
+		if !c.has(hashSlot, epoch) {
+			continue
+		}
+		if best == nil || c.wins[hashSlot] && !best.wins[hashSlot] || c.wins[hashSlot] == best.wins[hashSlot] && c.rank(hashSlot) > best.rank(hashSlot) {
 			best = c
 		}
 	}
@@ -153,14 +157,22 @@ func choose(copies []*Copy, lacking []keyspace.Range) (chosen []Salvage) {
 	return chosen
 }
 
-// hasSavedBetter reports whether a file has a later copy of a hash slot than a source would send to some epoch.
-func (p *Plan) hasSavedBetter(source, hashSlot int, epoch uint32) bool {
+// hasBetter reports whether a group should take a copy of a hash slot in place of what a source would send to some epoch.
+func (p *Plan) hasBetter(source, hashSlot int, epoch uint32) bool {
 	best := latest(p.known, hashSlot, epoch)
-	if best == nil || best.Saved == "" || best.rank(hashSlot) != epoch {
-		return best.rank(hashSlot) > epoch
+	if best == nil || best.rank(hashSlot) > epoch {
+		return best != nil
 	}
-	f := p.findingOf(source)
-	return f == nil || f.Log == nil || best.Last.Compare(f.last()) > 0 // or its parcel would be the best
+	own := latest(p.inServiceAt(source), hashSlot, epoch)
+	if best.Saved == "" && best.rank(hashSlot) > own.rank(hashSlot) { // the source gets that first
+		return false
+	}
+	return own == nil || !own.contains(best, hashSlot)
+}
+
+// inServiceAt returns the copies that a group's processes have.
+func (p *Plan) inServiceAt(group int) []*Copy {
+	return slices.DeleteFunc(slices.Clone(p.known), func(c *Copy) bool { return c.Saved != "" || c.Group != group })
 }
 
 // lacks returns the hash slots for which a group may take copies. With empty disks, that is all that it claims.
@@ -229,8 +241,9 @@ func (p *Plan) mayHaveLater(g *GroupPlan, lacking []keyspace.Range, usable []*Co
 	found := map[int]bool{}
 	for _, r := range lacking {
 		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
-			has := latest(usable, hashSlot, r.Epoch).rank(hashSlot)
-			if c := latest(p.known, hashSlot, r.Epoch); c.rank(hashSlot) > has && (c.Contents == nil || c.Contents.Sessions[hashSlot] > 0) {
+			taken, c := latest(usable, hashSlot, r.Epoch), latest(p.known, hashSlot, r.Epoch)
+			has := taken.rank(hashSlot)
+			if c != nil && (taken == nil || !taken.contains(c, hashSlot)) && (c.Contents == nil || c.Contents.Sessions[hashSlot] > 0) {
 				found[c.Group] = true
 			}
 			for _, other := range unread {
@@ -257,30 +270,20 @@ func (p *Plan) mayHideCopies(g *owners.Group) bool {
 		return g.Ownership != nil && !isSavedBefore(math.MaxUint64)
 	}
 	seen := p.Fleet[g.Number]
-	if r := justRecovered(seen); r != nil { // which may have set copies aside
-		return !isSavedBefore(r.Era)
+	if era := justRecovered(seen); era != 0 { // which may have set copies aside
+		return !isSavedBefore(era)
 	}
 	return !seen.Health.Serving() && seen.Health != admin.Unformed && !isSavedBefore(math.MaxUint64)
 }
 
-// LaterSaved returns the last entry of the latest file that has more of a group's own log than its disks do, or zero.
-// Only empty disks take such a copy, since nothing shows that a file continues a log.
-func (p *Plan) LaterSaved(g *GroupPlan) (last storage.EntryID) {
-	for _, c := range p.Saved {
-		if g.Lossy && g.last().Index > 0 && c.Group == g.Group.Number && c.Last.Compare(g.last()) > 0 && c.Last.Compare(last) > 0 {
-			last = c.Last
-		}
-	}
-	return last
-}
-
 // neededBy returns the stopped groups outside the plan that may lack sessions which a group would set aside, and which no file has.
 func (p *Plan) neededBy(g *GroupPlan) (groups []int) {
-	own := keyspace.Even(1).Replace(g.Deleted)
-	saved := slices.DeleteFunc(slices.Clone(p.known), func(c *Copy) bool { return c.Saved == "" })
+	logs := p.inServiceAt(g.Group.Number)
 	unsaved := keyspace.Select(g.Deleted, func(hashSlot int) bool {
-		return g.Log.Sessions[hashSlot] > 0 && latest(saved, hashSlot, math.MaxUint32).rank(hashSlot) <= own.Epoch(hashSlot) &&
-			latest(p.known, hashSlot, math.MaxUint32).rank(hashSlot) <= own.Epoch(hashSlot)+1
+		own := latest(logs, hashSlot, math.MaxUint32)
+		return g.Log.Sessions[hashSlot] > 0 && !slices.ContainsFunc(p.known, func(c *Copy) bool {
+			return own != nil && c != own && c.has(hashSlot, math.MaxUint32) && c.contains(own, hashSlot)
+		})
 	})
 	for i := 0; len(unsaved) > 0 && i < len(p.Fleet); i++ {
 		other := p.Fleet[i]
@@ -305,5 +308,5 @@ func (g *GroupPlan) salvages() (confirmed []any) {
 	for _, s := range g.Salvaged {
 		confirmed = append(confirmed, s.From.Group, cmp.Or(s.From.Saved, "its log"), s.From.Last, s.HashSlots)
 	}
-	return append(confirmed, g.Forgone, g.NeededBy)
+	return append(confirmed, g.Forgone, g.NeededBy, len(g.Forks))
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -33,6 +34,22 @@ func (h History) Position() Position {
 	}
 	last := &h.Foundings[len(h.Foundings)-1]
 	return Position{Era: last.Era, Founding: last.ID, Entry: h.End}
+}
+
+// Lineage returns the eras of a group's log, which has this roster where it ends. The roster may be nil.
+func Lineage(r *roster.Roster, group int, end storage.EntryID) (log keyspace.Lineage) {
+	if r == nil {
+		return nil
+	}
+	for _, f := range slices.Backward(slices.Concat(r.Earlier, r.Foundings)) {
+		log = append(log, keyspace.Span{
+			Group: group, Era: f.Era, Founding: f.ID, First: f.Index, Last: end.Index, LastTerm: end.Term,
+			Accounted: r.UnaccountedEra() <= f.Era,
+		})
+		end = storage.EntryID{Term: f.LastTerm, Index: f.Index - 1}
+	}
+	slices.Reverse(log)
+	return log
 }
 
 // A Verdict says whether a history includes a position.

@@ -16,17 +16,13 @@ func (r *Replica) History() history.History {
 }
 
 // Lineage returns the eras of the log, as far as it has been applied.
-func (r *Replica) Lineage(group int) (log keyspace.Lineage) {
-	end := r.Applied
-	for _, f := range slices.Backward(slices.Concat(r.Roster.Earlier, r.Roster.Foundings)) {
-		log = append(log, keyspace.Span{
-			Group: group, Era: f.Era, Founding: f.ID, First: f.Index, Last: end.Index, LastTerm: end.Term,
-			Accounted: r.Roster.UnaccountedEra() <= f.Era,
-		})
-		end = storage.EntryID{Term: f.LastTerm, Index: f.Index - 1}
-	}
-	slices.Reverse(log)
-	return log
+func (r *Replica) Lineage(group int) keyspace.Lineage {
+	return history.Lineage(&r.Roster, group, r.Applied)
+}
+
+// Descent returns which writes the store includes.
+func (r *Replica) Descent(group int) keyspace.Descent {
+	return keyspace.Descent{Log: r.Lineage(group), Arrivals: r.Sessions.Arrivals(group)}
 }
 
 // JudgeWrite looks for an entry of the group writer in what a hash slot brought here, and then in this group's log.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
@@ -18,24 +19,26 @@ type Copy struct {
 	// HashSlots are all those that it has, at their epochs, and Last is where its log ends.
 	HashSlots []keyspace.Range
 	Last      storage.EntryID
+	Descent   keyspace.Descent
 }
 
 // ExportCopy calls done with the copy in this process's log or, if its group has a leader, in the state that a quorum confirms.
 func (v *Voter) ExportCopy(now time.Duration, hashSlots []keyspace.Range, done func(Copy, error)) {
-	copyOf := func(s *session.Store, last storage.EntryID) Copy {
-		return Copy{s.ExportCopy(hashSlots), s.Claims(v.cfg.Group), last}
+	copyOf := func(r *replica.Replica) Copy {
+		return Copy{r.Sessions.ExportCopy(hashSlots), r.Sessions.Claims(v.cfg.Group), r.Applied, r.Descent(v.cfg.Group)}
 	}
 	if !v.isLed() {
-		state, last, err := v.readLog(now)
+		state, _, err := v.readLog(now)
 		if err != nil {
 			done(Copy{}, err)
 			return
 		}
-		done(copyOf(state.WholeLog(), last), nil)
+		state.WholeLog()
+		done(copyOf(state), nil)
 		return
 	}
 	var c Copy
-	v.confirm(now, func() { c = copyOf(v.Sessions(), v.member().Applied) }, func(err error) {
+	v.confirm(now, func() { c = copyOf(v.member().Replica) }, func(err error) {
 		if err != nil && c.Export != nil {
 			c.Close()
 		}

@@ -19,7 +19,7 @@ func (s *server) giveCopy(w http.ResponseWriter, r *http.Request, body []byte) (
 	}
 	return nil, s.sendExport(w, r, func(cut *adminapi.Cut, answer func(*session.Export, error)) {
 		s.voter.ExportCopy(s.loop.Now(), hashSlots, func(c voter.Copy, err error) {
-			cut.HashSlots, cut.Last = c.HashSlots, c.Last
+			cut.HashSlots, cut.Last, cut.Descent = c.HashSlots, c.Last, c.Descent
 			answer(c.Export, err)
 		})
 	})

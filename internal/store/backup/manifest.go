@@ -61,6 +61,8 @@ type Part struct {
 	MayHideReturn bool `json:"may_hide_return,omitzero"`
 	// Last is where the log ended, in a salvage.
 	Last storage.EntryID `json:"last,omitzero"`
+	// Descent is which writes it includes, in a salvage.
+	Descent keyspace.Descent `json:"descent,omitzero"`
 
 	File   string `json:"file"`
 	Bytes  int64  `json:"bytes"`

@@ -10,7 +10,7 @@ import (
 )
 
 // A salvage has the files of a backup, but each part is what one log had, however old. So its parts may overlap or leave gaps, and
-// the epochs of their hash slots say which copy is later. `muster recover` takes from it what a group lacks. It cannot be restored.
+// their descents say which copy contains another. `muster recover` takes from it what a group lacks. It cannot be restored.
 
 // salvageFormat keeps a build that knows no salvage from restoring one.
 const salvageFormat = 3

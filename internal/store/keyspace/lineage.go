@@ -13,14 +13,16 @@ const MaxSpans = 128
 
 // A Span is a run of committed entries in one era of one group.
 type Span struct {
-	Group    int
-	Era      uint64
-	Founding [8]byte // zero if it was made by a build without IDs, and then it matches any
+	Group    int     `json:"group"`
+	Era      uint64  `json:"era"`
+	Founding [8]byte `json:"founding"` // zero if it was made by a build without IDs, and then it matches any
 	// First is the index of the first entry. Last and LastTerm name the last.
-	First, Last, LastTerm uint64
+	First    uint64 `json:"first"`
+	Last     uint64 `json:"last"`
+	LastTerm uint64 `json:"last_term"`
 	// Accounted is set if, when the hash slot last left the group, no recover since this era could have lost writes
 	// without a note of it, as one below feature level 4 does. An older build drops it.
-	Accounted bool
+	Accounted bool `json:"accounted,omitzero"`
 }
 
 func (s Span) sameEra(other Span) bool {

@@ -39,6 +39,21 @@ func (s *Store) Tenure(hashSlot int) (t Tenure, served bool) {
 	return t, s.moves.servesHashSlot(hashSlot)
 }
 
+// Arrivals returns the lineages with which the hash slots that a group claims came to it.
+func (s *Store) Arrivals(group int) (all []keyspace.Arrival) {
+	for _, r := range s.Claims(group) {
+		for run := range s.moves.tenures.runs(r) {
+			hashSlots := keyspace.Range{First: run.first, Last: run.last}
+			if i := slices.IndexFunc(all, func(a keyspace.Arrival) bool { return slices.Equal(a.Before, run.Before) }); i >= 0 {
+				all[i].HashSlots = append(all[i].HashSlots, hashSlots)
+			} else if len(run.Before) > 0 {
+				all = append(all, keyspace.Arrival{HashSlots: []keyspace.Range{hashSlots}, Before: run.Before})
+			}
+		}
+	}
+	return all
+}
+
 // Setbacks rises when a hash slot comes back without the writes that it took here. That
 // is the only way for a group to serve older state than before without a new era.
 func (s *Store) Setbacks() uint64 { return s.moves.tenures.setbacks }
