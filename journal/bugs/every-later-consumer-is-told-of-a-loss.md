@@ -50,6 +50,9 @@ Two more cases are not forced, and so are [known issues](../../docs/known-issues
 | The set has over 1,024 names (`TestMoreLostConsumersThanARecordHoldsAreAllTold`) | Some bound is needed, but a filter in the same bytes would still spare most new consumers |
 | A loss comes between a leader's first two notes, and the first raised the count. It had no names, since its sender had yet to be invited | A witness could refuse that note. We did not build that, because a sender that can name nobody would then need another answer, and a mistake there would stop the group |
 
+A later look (by a model) left both open. The first is the bound of `MaxConsumersBytes`, 8 KiB in each record and in a note. For the second, a leader could leave the count out of its first note, until it knows whether it is invited.
+Every failover would then wait for one more round trip to a witness, and a record could get a base without the ceiling that covers it, which no model has. That is too much to risk for one needless listing.
+
 **Second reader** (a model). The proof holds for the four cases of the first table. The limit also had the other two, and gave the last only for a new era, though every new leader must be invited. Both have moved.
 I found one consumer that was lost and not told. The names were used only if the log counted fewer arrivals than the records, and a trial's disks can count as many of their own. They are now always used (`TestALogFromATrialWithAsManyArrivalsHidesNoLostConsumer`).
 That tells a name once if it unsubscribed after the group's last arrival, and returns after a loss. Below level 7 there are no names, and such a trial still hides the consumer.

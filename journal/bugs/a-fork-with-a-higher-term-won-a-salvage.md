@@ -1,0 +1,28 @@
+# A fork with a higher term won a salvage
+
+**Found by** a tester of [the salvage](a-rollback-across-two-moves-lost-sessions.md) (a model), by reading.
+
+**How it showed.** Two scenarios in the simulator each lost a saved write that a given file had, under a plan that asked nothing. In one a file from a trial beat that file.
+In the other the source had been recovered on older disks and had latched again, and its log beat it.
+
+**Cause.** Copies of one epoch ranked by term and index. Any founding raises the term, whatever its log lacks. The same comparison chose among the disks of one `salvage --data`, and decided "Not used".
+And any file at the right epoch let a group delete its own copy, though the file had less.
+
+**Fix.** Each copy has a descent: the eras of its log, and the lineage with which each hash slot arrived. Stores kept both already, to tell a client whether its write has survived.
+A copy contains another if either passes through the other's last entry, in an era with the same random ID. One that contains all others wins. Otherwise the plan says "Forked", and prints a command with `--copy` for each.
+
+| option | outcome |
+|---|---|
+| Compare only within an epoch | A hash slot that moved on from the lesser fork would still beat the better file. So a later epoch needs the proof too, unless both logs are in service |
+| Rank a recovered source's parcel as the log that it went on from | That was there, and is deleted. It assumed that the hash slot had been frozen since the founding, which nothing showed |
+| Let the records decide | On paper. They name only the latest era, and both forks may be older, or the latest may be the lesser |
+| Match a founding without an ID to any, as clients' positions do | Two trials of such a disk can look alike, so the operator is asked |
+| Leave the group out of the plan | On paper. The rest of the plan could set one of the copies aside before the choice |
+
+**Cost.** One more command where copies have forked, and where that cannot be told: a log that was restored, an era without an ID, or a frozen copy that went on after its parcel left.
+`salvage --data` loads every disk that it is given, one at a time, and not just the latest.
+
+**What it cannot know.** A trial that began from the best copy contains it, and wins, with whatever the trial wrote or deleted. So does a trial's file that has no rival. The plan names the file that it takes.
+
+**Test.** The four scenarios of `internal/lab/sim/forks_test.go`, each with a mutant. `TestTheCommandsThatAForkOffersKeepTheChosenCopy` runs the printed commands on real processes, and checks both forms of "Not used".
+`spec/forks.pml` has the rule within one epoch.
