@@ -42,10 +42,10 @@ var rollbackMutants = []mutant{
 		{"store/session/parcel.go", "run.Before.Then(eras, run.Since)", "run.Before"},
 	}},
 	{"history: a lineage that takes a roll call for a recover", "TestALineageTellsARollCallFromARecoverThatLeftNoNote", []edit{
-		{"protocol/replica/history.go", "r.Roster.UnaccountedEra() <= f.Era", "false"},
+		{"protocol/history/history.go", "r.UnaccountedEra() <= f.Era", "false"},
 	}},
 	{"history: a lineage that takes a recover for a roll call", "TestALineageTellsARollCallFromARecoverThatLeftNoNote", []edit{
-		{"protocol/replica/history.go", "r.Roster.UnaccountedEra() <= f.Era", "true"},
+		{"protocol/history/history.go", "r.UnaccountedEra() <= f.Era", "true"},
 	}},
 	{"history: a lineage that vouches for an era after a recover", "TestALineageTellsARollCallFromARecoverThatLeftNoNote", []edit{
 		{"store/keyspace/lineage.go", "l[i].Accounted = log.accountsFor(s)", "l[i].Accounted = s.Accounted"},
