@@ -26,6 +26,7 @@ var smallWitnessBounds = []check{
 	{"ownership", "MOVES=1 DISASTERS=3 REDO"},
 	{"stale", ""},
 	{"sharing", ""},
+	{"split", ""},
 	{"bequest", "STOPS_FIRST"},
 }
 
@@ -103,6 +104,12 @@ var witnessMutants = []mutant{
 	{"two final notices excuse a split", check{"sharing", "NOTICES=2"}, "no_saved_write_is_lost"},
 	{"an earlier voter's notice is final", check{"sharing", "ANY_INCARNATION"}, "no_saved_write_is_lost"},
 	{"a notice on a swapped disk is final", check{"sharing", "ANY_NOTICE"}, "no_saved_write_is_lost"},
+	{"a notice beside a shorter log is final", check{"sharing", "ANY_END"}, "no_saved_write_is_lost"},
+	{"only the leader stores a split", check{"split", "LEADER_ALONE"}, "a_split_is_remembered"},
+	{"a new leader assumes a fourth voter", check{"split", "NEW_LEADER_HOPES"}, "a_split_is_remembered"},
+	{"a leader that cannot tell ends a split", check{"split", "NO_WORD_CLEARS"}, "a_split_is_remembered"},
+	{"a stalled disk counts as a fourth", check{"split", "ANSWERS_SUFFICE"}, "a_split_is_remembered"},
+	{"a new leader assumes a split", check{"split", "NEW_LEADER_FEARS"}, "no_false_latch"},
 
 	{"holdings forget what is gone", check{"ownership", "DISASTERS=1 ONLY_OWNED_EPOCHS"}, "one_owner"},
 	{"a parcel is sent before the freeze is settled", check{"ownership", "MOVES=1 DISASTERS=1 SENT_ON_A_TAIL"}, "one_owner"},

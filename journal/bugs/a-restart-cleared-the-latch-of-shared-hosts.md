@@ -46,3 +46,15 @@ The leader's word travels in the `Reject` field of appends and heartbeats, which
 **Cost.** Two voters that lag for a second and a half count as a split, so a power cut just then needs an operator. An upgraded follower of an older leader hears no word, and keeps a split until an upgraded voter leads.
 
 **What is left.** A leader takes 1.35 s to notice the two, so snapshots from within that time show nothing. A shorter wait would only narrow that, and would latch every power cut that is not quite simultaneous. And if three shut down, are copied, and then go on alone by an operator's `recover`, their copies and the two old disks are just those of a planned shutdown. The limit now names both.
+
+## Three more, from a second reader
+
+A model read those mends, and tried the limit's edges in the simulator. The limit said that the other two must have stored nothing after the snapshots. That was false twice, and in neither case did its proof apply, since the disks had evidence.
+
+| what happened | fix | test |
+|---|---|---|
+| the two ran on for under a second after the snapshots. Only a record of progress showed a disk that had gone back: 0.7 s passed, and 1.5 s latched | a survey has each log's commit index. Three disks that end before one count as a split | `TestThreeSharedHostsThatLackACommitOfTheOtherTwoLatch` |
+| after cold snapshots all five promised, and the two died before they had the founding. No operator took part | a ballot latches if three of its promisers have gone and left no promise, whatever notices they have | `TestColdSnapshotsOfSharedHostsLatchBesideTwoThatOnlyPromised` |
+| a notice named only an index, so it vouched for a longer tail of an earlier term (by reading) | it names the term too | `TestANoticeVouchesOnlyForTheLogThatItNames` |
+
+**Cost.** Three shared hosts that stop between the first promise of a roll call and their own need an operator. So may a power cut during a handoff, if the learner and two voters lag. A voter of `edbca18c` reports no commit index, and as coordinator applies neither rule.

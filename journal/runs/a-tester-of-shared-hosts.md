@@ -21,6 +21,22 @@ A model that had not written the code tested the latch of witnesses that share t
 - **A log's last second** holds, but claimed too little harm. A stamp that is missing or bad says nothing, so the loss can then be longer. A power cut may tear the stamp, which is overwritten in place, so the proof covers that, and the limit now says it.
 - **A crash of three shared hosts** holds. It had left out a power cut while two hosts are down, which latches too, by the same two runs.
 
+## A second reading of the mends
+
+Another model checked them, by reading and in the simulator. It ran no real processes, and found [three more losses](../bugs/a-restart-cleared-the-latch-of-shared-hosts.md#three-more-from-a-second-reader).
+
+| question | verdict |
+|---|---|
+| `Reject` in appends and heartbeats | harmless. Raft 3.7.0 and `edbca18c` read it only in responses and snapshot reports, and it is never stored |
+| `edbca18c` and the new fields | it ignores unknown fields in messages and manifests, and knows `unseen`. As coordinator it knows no final notice, so a shutdown host by host can latch until the upgrade has ended |
+| witnesses on their own hosts | they store no split, their leaders set no `Reject`, and no such doubt is raised |
+| five power cuts amid writes, 20 seeds | all restart |
+| a replayed notice | only a voter's own manifest has a final one, and it counts only for the boot key that the best log seats |
+| the referee | as strict. It skips what it skipped, except appends, which had no `Reject` before and are all still checked |
+
+- **Snapshots soon after two hosts stop** holds. Until a timeout the disks are as they were at the stop, which a power cut leaves too. The width is a choice, and was understated: with the leader among the two, 1.5 s passed and 2 s latched.
+- **Cold snapshots and a `recover`** holds. The copies and the two old disks are those of a planned shutdown, and if all five stopped at once no disk has a split, so dropping the notices' exemption would not help. A witness's `recover` needs five processes, so the two slots must have had empty disks.
+
 ## A mutant that survived
 
 "A barred directory keeps out only the process that barred it" survived because its scenario let the second process be refused, and write a bar of its own. In `TestAProcessThatWasNeverRefusedHeedsTheBarOfAnother` it hears no refusal, and the mutant is caught.

@@ -27,7 +27,16 @@ var siteMutants = []mutant{
 		{"protocol/evidence/sharing.go", "final < roster.Quorum", "final >= 0"},
 	}},
 	{"shared hosts: a notice vouches for a shorter log", "TestNoticesThatWereCopiedBesideShorterLogsDoNotVouchForSharedHosts", []edit{
-		{"protocol/evidence/sharing.go", " && n.End <= s.Last.Index", ""},
+		{"protocol/evidence/sharing.go", " && n.End.Compare(s.Last) <= 0", ""},
+	}},
+	{"shared hosts: a notice vouches for a log of an earlier term", "protocol/evidence.TestANoticeVouchesOnlyForTheLogThatItNames", []edit{
+		{"protocol/evidence/sharing.go", "n.End.Compare(s.Last) <= 0", "n.End.Index <= s.Last.Index"},
+	}},
+	{"shared hosts: three disks may lack a promise", "TestColdSnapshotsOfSharedHostsLatchBesideTwoThatOnlyPromised", []edit{
+		{"protocol/evidence/sharing.go", "lacking >= roster.Quorum", "lacking > roster.Quorum"},
+	}},
+	{"shared hosts: three disks may lack a commit", "TestThreeSharedHostsThatLackACommitOfTheOtherTwoLatch", []edit{
+		{"protocol/evidence/sharing.go", "ends[roster.Quorum-1] < commit", "ends[roster.Quorum-1] < commit && false"},
 	}},
 	{"shared hosts: a claimant's notice is final", "protocol/evidence.TestOnlyFinalNoticesOfTheLatestVotersExcuseASplit", []edit{
 		{"protocol/evidence/sharing.go", " && n.Final", ""},

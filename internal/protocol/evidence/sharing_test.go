@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
 )
 
 // A process that finds its disk swapped during a roll call has no log to salvage, and stores its notice on the old disk.
@@ -28,6 +29,23 @@ func TestOnlyFinalNoticesOfTheLatestVotersExcuseASplit(t *testing.T) {
 		v.doubtSharing(Shares, best)
 		if latches := len(v.Doubts) > 0; latches != c.latches {
 			t.Errorf("[latch] %s: the doubts are %v", name, v.Doubts)
+		}
+	}
+}
+
+// A copy that goes file by file may take a log before a new leader overwrites its tail.
+func TestANoticeVouchesOnlyForTheLogThatItNames(t *testing.T) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	notice := SignShutdown(key)
+	notice.Final, notice.End = true, storage.EntryID{Term: 3, Index: 9}
+	for last, final := range map[storage.EntryID]bool{
+		{Term: 3, Index: 9}:  true,
+		{Term: 3, Index: 10}: true, // a write ended after the notice was made
+		{Term: 3, Index: 8}:  false,
+		{Term: 2, Index: 10}: false,
+	} {
+		if disk := (Summary{Last: last, Shutdowns: []ShutdownNotice{*notice}}); disk.isFinal(notice.Boot) != final {
+			t.Errorf("[latch] a log that ends at %v is final: %v", last, !final)
 		}
 	}
 }
