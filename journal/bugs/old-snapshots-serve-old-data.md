@@ -41,3 +41,12 @@ Without the list, the test of `939c3e24` fails because nothing asks for a rotati
 
 **The limit's proof holds.** A power cut can be of any length, so clocks do not tell the runs apart. An operator's key is not rotated, and `status` did read the restored hosts, so the limit now names those commands.
 The proof does not cover a client with a later credential, which is why the two finds above are bugs. These rules are outside the simulator, which has no files or logins, so they have mutants and no model.
+
+## What a third model found
+
+**A restored host that caught up in two steps served its old data to the new password.** It may take a bundle from between the parting and the rotation, and then any later one. A witness was judged only when it announced its members, so the open links stayed.
+Now it is judged at every reply, and every answer waits for one. The judgement is made anew, from a fresh `fleet.toml`, before a new list of users admits anyone. Dropping links when the files change was the other option, but a login rereads the users at once, and would race with it.
+Test: `TestARestoredHostThatCatchesUpByStepsServesNoNewCredential`.
+
+**The same rule cut healthy groups off during a parting,** since the files change before the witnesses move. It now applies only once there is a later credential, which is all that it protects. Test: `TestAPartingThatIsHeldUpStopsNoGroup`.
+If a credential is made while a parting is held up, the groups still do without that witness until it has moved: to a voter, that is just how a restore looks.

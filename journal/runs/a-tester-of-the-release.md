@@ -21,4 +21,18 @@ A model did this, on real processes on one crowded machine. It did not write the
 
 Nothing was tried on Kubernetes.
 
-**A lead, not tried.** A voter judges a witness's members when they are announced, and not when its own files change. A restored host that took a bundle from between the parting and the rotation, and then a later one before its neighbours had the first, might keep its links to the restored witness.
+## A second reading of its mends
+
+Another model read `7786d192` and `ff8897b2`. **The rule for witnesses was wrong in two ways,** each seen once on real processes, and [both are mended](../bugs/old-snapshots-serve-old-data.md#what-a-third-model-found).
+
+| looked at | verdict |
+|---|---|
+| its lead: a restored leader takes a bundle from after the parting, then one from after the rotation | **a stale read for the new password** |
+| a parting whose new hosts are down, and a restarted voter | **healthy voters dropped their witnesses,** and the preferred leader did not lead within 90 s |
+| the relay's check, by reading | sound. While a rotation spreads, a lagging leader makes its followers redirect for a second at a time. `edbca18c` is sent the extra word only if it was restored, and refuses it |
+| "rollback open", and the `apply` that parts and changes the password, by reading | sound |
+| `muster user retire`, by reading | sound the first time. Run again after the rotation, it lets restored hosts learn the present credentials, and `status` fails until those are rotated too |
+| the retry of `rotate password begin` | it hides no bug. By reading, a host writes its bundle before its users, so `status` can pass just before the step's own check does. The step then changes nothing, and says to wait. But the helper retried any error, and [now retries only that one](../changed-tests/a-witness-that-has-yet-to-leave.md) |
+
+**Leads, not tried.** The rule knows the groups' hosts from the present `fleet.toml`, so it misses a restored witness of which three hosts have since lost all their voters, and have not been removed.
+And a merge that also parts the witnesses, and brings a new password, would lock hosts out until they join again.

@@ -18,10 +18,12 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/protocol/roster"
 )
 
 // In these tests every host of the groups goes back to a snapshot that is a whole fleet, with its binary.
@@ -84,15 +86,7 @@ func TestHostsThatGoBackToWhenTheyHeldTheWitnessesAdmitNoClient(t *testing.T) {
 				f.startHosts(dataHosts...)
 				f.AwaitStatus("muster recover")
 				for _, addr := range f.Config.Voters[0] {
-					f.Await("it admits the new credential, and serves nothing", func() error {
-						reply := f.get(addr, renewed[0])
-						if strings.HasSuffix(reply, "<nil>") {
-							t.Fatalf("[stale-read] %s says %s", addr, reply)
-						} else if !regexp.MustCompile("CLUSTERDOWN|TRYAGAIN|MOVED").MatchString(reply) {
-							return errors.New(reply)
-						}
-						return nil
-					})
+					f.Await("it admits the new credential, and serves nothing", func() error { return f.refusesToServe(addr, renewed[0]) })
 				}
 			})
 		})
@@ -124,6 +118,74 @@ func TestAHostThatJoinsRestoredOnesServesNothingOfTheirs(t *testing.T) {
 			return cmp.Or(rig.Says(reply, "MOVED"), rig.Says(string(log), "may be serving old snapshots"))
 		})
 	})
+}
+
+// Its links to the restored witnesses are older than its files.
+func TestARestoredHostThatCatchesUpByStepsServesNoNewCredential(t *testing.T) {
+	withFleetOf(t, rigtest.Binary(t), "--groups 1 --witnesses-share-hosts "+onHosts, func(f *older) {
+		goBack, old := f.snapshotHosts(f.bootHosts()), []login{f.defaultLogin()}
+		ups := f.startHosts(dataHosts...)
+		f.MustRun("status", "--wait", f.Patience.String())
+		ups = append(ups, f.partWitnesses()...)
+		parted := f.Config.WholeBundle()
+		renewed := f.rotateAsStatusSays(old)[0]
+		goBack(ups)
+		first := f.Config.Addr(0, 0) // the preferred leader
+		f.awaitServingLeader(first, old[0])
+
+		for _, host := range dataHosts[1:] { // which are slow to take a bundle
+			lock, err := os.Open(filepath.Join(f.Root, host, "lock.bundle"))
+			must(t, err)
+			defer lock.Close()
+			must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+		}
+		for _, b := range []*bundle.Bundle{parted, f.Config.WholeBundle()} {
+			_, err := fleet.Folder(filepath.Join(f.Root, dataHosts[0])).Take(t.Context(), b, dataHosts[0])
+			must(t, err)
+		}
+		f.Await("it admits the new credential, and serves nothing", func() error { return f.refusesToServe(first, renewed) })
+	})
+}
+
+// The files say that the witnesses have left, but the hosts that are to take them over are down.
+func TestAPartingThatIsHeldUpStopsNoGroup(t *testing.T) {
+	withFleetOf(t, rigtest.Binary(t), "--groups 1 --witnesses-share-hosts "+onHosts, func(f *older) {
+		ups := f.bootHosts()
+		for _, host := range witnessHosts {
+			f.MustRun("host", "add", "--for-witnesses", host)
+		}
+		from, err := fleet.Load(f.Config.Dir)
+		must(t, err)
+		next := from
+		for _, group := range from.WitnessGroups() {
+			for slot, host := range witnessHosts[:roster.Quorum] {
+				next = next.Relocated(fleet.Relocation{Voter: fleet.Voter{Group: group, Slot: slot}, To: host})
+			}
+		}
+		must(t, from.Publish(t.Context(), "rebalance", next))
+		for _, host := range dataHosts {
+			_, err := fleet.Folder(filepath.Join(f.Root, host)).Take(t.Context(), from.WholeBundle(), host)
+			must(t, err)
+		}
+		ups[0].stop(syscall.SIGTERM) // so that the preferred leader has to make new links
+		f.startHosts(dataHosts[0])
+		f.awaitServingLeader(f.Config.Addr(0, 0), f.defaultLogin())
+	})
+}
+
+func (f *older) awaitServingLeader(addr string, l login) {
+	f.Await("it leads and serves", func() error { return rig.Says(f.getIn("READWRITE", addr, l), "old0<nil>") })
+}
+
+// refusesToServe returns an error until a voter has admitted a login, and refused its read.
+func (f *older) refusesToServe(addr string, l login) error {
+	reply := f.get(addr, l)
+	if strings.HasSuffix(reply, "<nil>") {
+		f.t.Fatalf("[stale-read] %s says %s", addr, reply)
+	} else if !regexp.MustCompile("CLUSTERDOWN|TRYAGAIN|MOVED").MatchString(reply) {
+		return errors.New(reply)
+	}
+	return nil
 }
 
 // partWitnesses gives the witnesses hosts of their own, which run the fleet's first build.
@@ -207,8 +269,11 @@ func (f *older) rotateAsStatusSays(old []login) (renewed []login) {
 				command = []string{"rotate", "password", step}
 			}
 			f.MustFail("muster "+strings.Join(command, " "), "status", "--wait", "1ms")
-			run := func() error { // which says to wait, until every voter has read the last change
-				_, err := f.Run(command[0], command[1:]...)
+			run := func() error { // a host shows a bundle before it has unpacked it, and until then a step says to wait
+				out, err := f.Run(command[0], command[1:]...)
+				if err != nil && step == "begin" && !strings.Contains(out, "does not hold this folder's credentials") {
+					f.t.Fatal(err)
+				}
 				return err
 			}
 			switch {
@@ -254,7 +319,10 @@ func (f *older) expectOnlyAdmitted(old, renewed []login) (said string) {
 }
 
 // get returns what a voter says to a stock client's read.
-func (f *older) get(addr string, l login) string {
+func (f *older) get(addr string, l login) string { return f.getIn("READONLY", addr, l) }
+
+// getIn first sends a mode: with READONLY a follower relays the read, and with READWRITE it redirects it.
+func (f *older) getIn(mode, addr string, l login) string {
 	trust, _, err := f.Config.ClientCredentials(fleet.HostOf(addr))
 	must(f.t, err)
 	options := &redis.Options{Addr: addr, TLSConfig: trust.Clone(), MaxRetries: -1, ReadTimeout: f.Patience}
@@ -265,7 +333,7 @@ func (f *older) get(addr string, l login) string {
 		must(f.t, err)
 		options.TLSConfig.Certificates = []tls.Certificate{pair}
 	}
-	options.OnConnect = func(ctx context.Context, c *redis.Conn) error { return c.Do(ctx, "READONLY").Err() } // so that a follower relays it
+	options.OnConnect = func(ctx context.Context, c *redis.Conn) error { return c.Do(ctx, mode).Err() }
 	c := redis.NewClient(options)
 	defer c.Close()
 	return fmt.Sprint(c.Get(f.t.Context(), "old0").Result())

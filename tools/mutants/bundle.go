@@ -35,6 +35,12 @@ var bundleMutants = []mutant{
 	{"snapshots: a witness that was left behind gives receipts", inFleet + "TestAWitnessOnTheHostsThatItHasLeftIsNotBelieved", []edit{
 		{"config/fleet/oldsnapshots.go", "len(shared) < roster.Quorum", "true"},
 	}},
+	{"snapshots: a witness that has yet to leave gives none", inFleet + "TestAWitnessOnTheHostsThatItHasLeftIsNotBelieved", []edit{
+		{"config/fleet/oldsnapshots.go", "if !list.HasSuccessors() ||", "if len(list.Retired) == 0 ||"},
+	}},
+	{"snapshots: new users beside an old layout", inFleet + "TestAVoterJudgesWitnessesByTheFilesThatAdmitItsClients", []edit{
+		{"config/fleet/users.go", "cr.RereadLayout()", ""},
+	}},
 	{"snapshots: a leader with old credentials serves relayed reads", "serve/frontend.TestNoReadIsRelayedToALeaderThatKnowsOnlyRetiredCredentials", []edit{
 		{"serve/frontend/relay.go", "&& !u.Accepts(successor)", "&& false"},
 	}},

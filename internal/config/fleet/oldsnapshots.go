@@ -96,19 +96,39 @@ func (c *Config) checkNotLeftBehind(files bundle.Files, next *Config, host strin
 		"First stop `muster up` on every such host. Then start each with --join, and the file that `muster host add NAME` writes", host)
 }
 
-// CheckWitness returns an error if a witness has a majority on the groups' hosts, which it had left when the credentials were retired.
-func (c *Config) CheckWitness(list *users.List, members []roster.Process) error {
-	if len(list.Retired) == 0 || len(c.WitnessHosts) == 0 {
-		return nil
+var errLeftBehind = errors.New("that witness runs on the groups' hosts, which it has left, so those may be serving old snapshots: stop `muster up` on them, and run `muster apply`")
+
+// WitnessCheck returns a test that fails for a witness with a majority on the groups' hosts, which it had left before some credential
+// was made. Until there is such a credential the witness may still be on its way, and its groups need it.
+func (c *Config) WitnessCheck(list *users.List) func(members []roster.Process) error {
+	if !list.HasSuccessors() || len(c.WitnessHosts) == 0 || c.hostsHoldAWitness() {
+		return func([]roster.Process) error { return nil }
 	}
-	voters, shared := c.votersByHost(), map[int]bool{}
-	for _, m := range members {
-		if hasDataVoter(voters[HostOf(m.Addr)]) {
-			shared[m.Slot] = true
+	left := map[string]bool{}
+	for host, voters := range c.votersByHost() {
+		left[host] = hasDataVoter(voters)
+	}
+	return func(members []roster.Process) error {
+		shared := map[int]bool{}
+		for _, m := range members {
+			if left[HostOf(m.Addr)] {
+				shared[m.Slot] = true
+			}
 		}
+		if len(shared) < roster.Quorum {
+			return nil
+		}
+		return errLeftBehind
 	}
-	if len(shared) < roster.Quorum || c.hostsHoldAWitness() {
-		return nil
-	}
-	return errors.New("that witness runs on the groups' hosts, which it has left, so those may be serving old snapshots: stop `muster up` on them, and run `muster apply`")
+}
+
+// CheckWitness is [Config.WitnessCheck] for every credential that this voter may have admitted. It does no I/O.
+func (cr *Credentials) CheckWitness(members []roster.Process) error {
+	return (*cr.users.witnessCheck.Load())(members)
+}
+
+// judgeWitnessesIn must have returned before the table admits anyone.
+func (f *followedUsers) judgeWitnessesIn(l *Layout) {
+	f.judgedIn = l
+	f.witnessCheck.Store(new(l.WitnessCheck(f.table.List())))
 }

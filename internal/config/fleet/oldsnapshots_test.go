@@ -62,14 +62,29 @@ func TestAWitnessOnTheHostsThatItHasLeftIsNotBelieved(t *testing.T) {
 		for slot, host := range hosts {
 			members = append(members, roster.Process{Slot: slot, Addr: host + ":6994"})
 		}
-		return must(Load(c.Dir)).CheckWitness(new(must(c.Users())), members) == nil
+		return must(Load(c.Dir)).WitnessCheck(new(must(c.Users())))(members) == nil
 	}
 	if !believes("h0", "h1", "h2", "h3", "h4") {
 		t.Error("a witness that shares is not believed")
 	}
 	part(t, c)
+	if !believes("h0", "h1", "h2", "h3", "h4") {
+		t.Error("[stalled] a witness that has yet to leave is not believed")
+	}
+	ok(t, addUser(t, c, "later", "read"))
 	if !believes("w0", "w1", "w2", "h3", "h4") || believes("w0", "w1", "h2", "h3", "h4") {
 		t.Error("[stale-read] after the parting, only a witness whose majority has left must be believed")
+	}
+}
+
+func TestAVoterJudgesWitnessesByTheFilesThatAdmitItsClients(t *testing.T) {
+	c := onHosts(t)
+	voter := must(c.Credentials(0, 0))
+	restored := []roster.Process{{Slot: 0, Addr: "h0:6994"}, {Slot: 1, Addr: "h1:6994"}, {Slot: 2, Addr: "h2:6994"}}
+	part(t, c)
+	ok(t, addUser(t, c, "later", "read"))
+	if voter.Users().Find("later") == nil || voter.CheckWitness(restored) == nil {
+		t.Error("[stale-read] it does not both admit the user and refuse the witness")
 	}
 }
 

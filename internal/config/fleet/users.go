@@ -9,8 +9,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"example.com/muster/internal/config/users"
+	"example.com/muster/internal/protocol/roster"
 )
 
 // UsersPath names the file of users and the hashes of their passwords.
@@ -72,6 +74,9 @@ type followedUsers struct {
 	list      *watched[users.List]
 	passwords *watched[[]string]
 	table     *users.Table
+	// witnessCheck is made from table and judgedIn. See [Credentials.CheckWitness].
+	witnessCheck atomic.Pointer[func([]roster.Process) error]
+	judgedIn     *Layout
 }
 
 func (cr *Credentials) followUsers() error {
@@ -81,6 +86,7 @@ func (cr *Credentials) followUsers() error {
 	f.list = &watched[users.List]{path: cr.fleet.UsersPath(), parse: users.Parse, value: list}
 	f.passwords = &watched[[]string]{path: cr.fleet.PasswordsPath(), parse: parsePasswords}
 	f.table = users.NewTable(list, cr.builtInUsers()...)
+	f.judgeWitnessesIn(f.layout)
 	return err
 }
 
@@ -104,6 +110,12 @@ func (cr *Credentials) Users() *users.Table {
 	if f.list.version != before || !slices.Equal(list.Default, inUse.Default) || rekeyed {
 		f.layout, f.operators = cr.Layout(), operators
 		f.table = users.NewTable(list, cr.builtInUsers()...)
+		if list.HasSuccessors() {
+			cr.RereadLayout() // or it could be from before the parting
+		}
+		f.judgeWitnessesIn(cr.Layout())
+	} else if l := cr.Layout(); l != f.judgedIn {
+		f.judgeWitnessesIn(l)
 	}
 	return f.table
 }

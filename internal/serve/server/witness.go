@@ -12,7 +12,6 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/loop"
@@ -42,9 +41,7 @@ func (s *server) linkAcross() {
 		Lost: s.askWhereWitnessIs, Seen: s.witnessCache.note, Found: s.foundStray,
 		Fleet: func() *fleet.Config { return s.credentials.Layout().Config },
 		Home:  s.homeOf,
-		Check: func(members []roster.Process) error {
-			return s.credentials.Layout().CheckWitness(s.credentials.Users().List(), members)
-		},
+		Check: s.credentials.CheckWitness,
 	}
 	if s.isWitness() {
 		s.groups = witnesslink.NewServer(s.loop, cfg, inputs{s})

@@ -178,19 +178,29 @@ func (c *Client) closed(l *link) {
 func (c *Client) received(l *link, kind byte, payload []byte) (err error) {
 	switch t := c.targetOf(l); kind {
 	case replyFrame:
-		return c.receiveReply(t, l, payload)
+		err = c.check(l)
+		if err == nil {
+			err = c.receiveReply(t, l, payload)
+		}
 	case straysFrame:
 		return c.receiveStrays(payload)
 	case whereaboutsFrame:
 		l.said, err = parseWhereabouts(payload)
-		if err == nil && c.cfg.Check != nil {
-			err = c.cfg.Check(l.said.Members)
+		if err == nil {
+			err = c.check(l)
 		}
 		if err == nil {
 			c.learn(t, l)
 		}
 	}
 	return err
+}
+
+func (c *Client) check(l *link) error {
+	if c.cfg.Check == nil {
+		return nil
+	}
+	return c.cfg.Check(l.said.Members)
 }
 
 func (c *Client) receiveReply(t *target, l *link, payload []byte) error {

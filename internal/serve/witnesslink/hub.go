@@ -34,6 +34,7 @@ type Config struct {
 	// Dial is peer.Transport's DialAcross. It is called off the loop.
 	Dial func(hostPort string) (*tls.Conn, fleet.Voter, error)
 	// Check, if set, returns an error if a client must take no word from a witness with these members.
+	// It is asked at every reply, since its answer may change while a link is open.
 	Check func(members []roster.Process) error
 	// Lost, if set, is called now and then while a client has no link to a witness. See [Client.Suggest].
 	Lost func(w int)
