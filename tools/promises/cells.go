@@ -49,7 +49,8 @@ func isReadCommand(words []string) bool { return slices.Contains(readCommands, w
 
 // isResult reports whether a reply comes from the keys' state, and so must fit the model.
 func isResult(r any) bool {
-	notApplied := strings.HasPrefix(fmt.Sprint(r), "ERR not applied") || word(item(r, 0)) == "TOOLATE" || turnedAway(item(r, 0))
+	tooLate := slices.ContainsFunc(items(r), func(part any) bool { return word(part) == "TOOLATE" }) // a transaction's reads still have replies
+	notApplied := strings.HasPrefix(fmt.Sprint(r), "ERR not applied") || tooLate || turnedAway(item(r, 0))
 	return decided(r) && !notApplied && word(r) != "TOOLATE" && word(r) != "LOST"
 }
 

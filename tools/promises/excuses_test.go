@@ -168,3 +168,9 @@ func TestEachExcuseIsAProvenLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestATransactionWhoseWritesAreTooLateIsNoResult(t *testing.T) {
+	if isResult([]any{"read", failure("TOOLATE the ID is older")}) || !isResult([]any{"read", "OK"}) {
+		t.Error("a transaction that begins with a read is misjudged")
+	}
+}

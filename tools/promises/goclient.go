@@ -172,6 +172,11 @@ func outOfTime(ctx context.Context) bool {
 // lifeOfID is the fewest seconds after which the Go client gives up on a command. It reads its group's log time a little late.
 func (r *Record) lifeOfID() float64 { return r.idWindow()*5/6 - 10 - 1 }
 
+// mayGiveUp reports whether a patient call has waited as long as the client promises to: a quarter of its time if its group is overloaded.
+func mayGiveUp(ctx context.Context, err error, waited float64) bool {
+	return waited >= rec.lifeOfID() || outOfTime(ctx) || errors.Is(err, client.ErrOverloaded) && waited >= rec.lifeOfID()/4
+}
+
 // A Doubt is one call that ended in ErrUnknown. First is when its write was first tried.
 type Doubt struct {
 	First, From, To       float64

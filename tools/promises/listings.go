@@ -278,7 +278,7 @@ func listAndFenceSlowly() (step func()) {
 			sleep(gap)
 			asked = now()
 		}
-		if expect(p(72, 280), err == nil || now()-asked >= rec.lifeOfID() || outOfTime(ctx), "a slow listing failed after a wait of %.1f s: %v", now()-asked, err); err == nil {
+		if expect(p(72, 280), err == nil || mayGiveUp(ctx, err, now()-asked), "a slow listing failed after a wait of %.1f s: %v", now()-asked, err); err == nil {
 			l.record(name, sessions, found)
 		}
 		for range 10 {
@@ -286,7 +286,7 @@ func listAndFenceSlowly() (step func()) {
 				ctx, cancel := patiently()
 				from := now()
 				_, err := c.FenceOwner(ctx, fmt.Sprint(name, turn), client.Fencing{Heirs: []string{fmt.Sprint(name, turn+1)}, TTL: 20 * time.Second})
-				expect(p(144, 281), err == nil || now()-from >= rec.lifeOfID() || outOfTime(ctx), "FenceOwner failed after %.1f s, with time left: %v", now()-from, err)
+				expect(p(144, 281), err == nil || mayGiveUp(ctx, err, now()-from), "FenceOwner failed after %.1f s, with time left: %v", now()-from, err)
 				done = err == nil
 				cancel()
 			}

@@ -384,5 +384,28 @@ func hostsBack() {
 	rest()
 	sleep(draw(0.0, 4))
 	last()
+	unlatchSharingWitnesses()
 	aftermath.harmed.Store("hosts", true)
+}
+
+// unlatchSharingWitnesses ends the latch of witnesses that have seen three shared hosts go on alone, and no other latch.
+// Its word is true only of a majority of the hosts. But it keeps the records, so the groups must restart unaided and lose nothing.
+func unlatchSharingWitnesses() {
+	isLatched := func(v *voter) bool {
+		s := statusOf(v.addr)
+		return s.State == "recovery-required" && strings.Contains(s.Reason, "it shares its groups' hosts")
+	}
+	await(25, func() bool {
+		return !slices.ContainsFunc(w.witnesses, func(vs []*voter) bool {
+			if !slices.ContainsFunc(vs, isLatched) {
+				return len(holders(vs)) < 3
+			}
+			command := slices.Concat([]string{"recover"}, vs[0].flags(), []string{"--not-restored", "--timeout", "20s"})
+			if out, _ := w.operate(command...); codeIn(out) != "" {
+				countFault("end the latch of a witness that shares hosts")
+				w.operate(append(command, "--confirm", codeIn(out))...)
+			}
+			return true
+		})
+	})
 }
