@@ -44,7 +44,7 @@ The scenario did not expect it. After 150 s its operator recovered the witnesses
 
 Every key was read back, and no other history lacked an order, though no loss was excused. So nothing shows a wrong answer. [The checker is changed](../changed-tests/three-false-alarms-of-the-outside-check.md).
 
-Run once more with that change and a later build, it had 129,427 calls and no breach, and the checker caught 48 of 48 forgeries. The witnesses latched in all six rounds.
+Run once more with that change and a later build, it had 129,427 calls and no breach, and the checker caught 48 of 48 forgeries. A witness latched in each of its six rounds, even where the three had been alone for only 0.2 or 0.6 s, which is less than the table in `docs/operate/witnesses.md` would suggest.
 
 ## Too many calls
 
