@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/store/binfmt"
@@ -33,8 +36,8 @@ func (o *Outbox) lane(number int64) string { return fmt.Sprintf("%s{%d}/", o.Pre
 
 func (o *Outbox) noticesOf(lane string) string { return lane + "n/" }
 
-// park stores notices in a lane, in order for each chain, as far as there is room.
-func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error {
+// park stores notices in a lane, in order for each chain, as far as there is room. inUse says that it has some already.
+func (o *Outbox) park(ctx context.Context, lane string, notices []Notice, inUse bool) error {
 	lock := o.room.lockOf(lane)
 	lock.Lock()
 	defer lock.Unlock()
@@ -51,9 +54,18 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 		return nil
 	}
 
-	err := o.keepTicking(ctx, lane)
-	storeIsFull := errors.Is(err, client.ErrFull)
-	if err != nil && !storeIsFull {
+	var writes errgroup.Group
+	var storeIsFull bool
+	if inUse { // so it has a tick, and both writes can share a round
+		writes.Go(func() error {
+			if err := o.keepTicking(ctx, lane); !errors.Is(err, client.ErrFull) {
+				return err
+			}
+			return nil
+		})
+	} else if err := o.keepTicking(ctx, lane); errors.Is(err, client.ErrFull) {
+		storeIsFull = true
+	} else if err != nil {
 		return err
 	}
 
@@ -71,12 +83,9 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 		defer o.room.end(held, false)
 		chains[n.chain()] = append(chains[n.chain()], parking{held, n, value})
 	}
-	return each(chains, chainsAtOnce, func(_ string, chain []parking) error {
+	err := each(chains, chainsAtOnce, func(_ string, chain []parking) error {
 		for len(chain) > 0 {
-			n := 1
-			for size := chain[0].size; n < len(chain) && size+chain[n].size <= bytesAtOnce; n++ {
-				size += chain[n].size
-			}
+			n := fitting(chain, func(p parking) int { return p.size })
 			if err := o.store(ctx, chain[:n]); err != nil {
 				return err
 			}
@@ -84,6 +93,7 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 		}
 		return nil
 	})
+	return cmp.Or(err, writes.Wait())
 }
 
 // keepTicking makes a lane's tick outlast the notices that are about to be parked. It leaves a running timer alone,

@@ -93,10 +93,11 @@ type Outbox struct {
 	Count      func(outcome string)
 	Warn       func(message string, args ...any)
 
-	shunned sync.Map // of hosts
-	room    room
-	retries sync.WaitGroup
-	sending atomic.Int64 // the notices of all Sends in progress
+	shunned  sync.Map // of hosts
+	backlogs sync.Map // by lane
+	room     room
+	retries  sync.WaitGroup
+	sending  atomic.Int64 // the notices of all Sends in progress
 }
 
 // calls has a token for each call to the fleet that this process's outboxes have in progress.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,7 @@ func (o *Outbox) Wait() { o.retries.Wait() }
 func (o *Outbox) retry(ctx context.Context, lane string) error {
 	sessions := client.Bytes(o.Fleet)
 	if some, err := o.find(ctx, lane, client.Condition{}, 1); len(some) == 0 {
+		o.backlogs.Delete(lane)
 		return err
 	}
 	turn, _, err := sessions.Put(ctx, lane+"turn", nil, client.IfAbsent(), client.TTL(retryTime+retryEvery))
@@ -44,83 +46,105 @@ func (o *Outbox) retry(ctx context.Context, lane string) error {
 	} else if !errors.Is(err, client.ErrFull) { // deliveries make room
 		return err
 	}
-	parked, err := withoutGaps(func() ([]client.Info, error) { return o.find(ctx, lane, client.Condition{}, 0) })
+	b, err := o.backlogOf(ctx, lane)
 	if err != nil {
 		return err
 	}
-	whole := map[string]bool{} // the chains that cannot be split into strands, as when an earlier release parked some of one
-	for _, info := range parked {
-		if info.Tags[strandTag] == "" {
-			whole[info.Tags[chainTag]] = true
-		}
-	}
-	chains, hosts := map[string][]string{}, map[string]map[string]bool{}
-	for _, info := range parked { // in order of serial
-		chain, host := info.Tags[chainTag], info.Tags[hostTag]
-		if !whole[chain] {
-			chain += info.Tags[strandTag]
-		}
+	hosts := map[string]map[string][]client.Info{}
+	for name, line := range linesOf(b.parked) {
+		host := line[0].Tags[hostTag]
 		if hosts[host] == nil {
-			hosts[host] = map[string]bool{}
+			hosts[host] = map[string][]client.Info{}
 		}
-		if chains[chain] == nil {
-			hosts[host][chain] = true
-		}
-		chains[chain] = append(chains[chain], info.Key)
+		hosts[host][name] = line
 	}
 	posting, cancel := context.WithTimeout(ctx, retryTime)
 	defer cancel()
-	return each(hosts, chainsAtOnce, func(_ string, ofHost map[string]bool) error {
-		var failures atomic.Int64
-		return each(ofHost, retriesAtOnce, func(chain string, _ bool) error { // in random order, so none starves
-			for _, key := range chains[chain] {
-				if failures.Load() >= retriesAtOnce || posting.Err() != nil {
-					break
-				}
-				if settled, err := o.retryOne(ctx, posting, key); !settled {
-					failures.Add(1)
-					return err
-				}
-				failures.Add(-1)
-			}
-			return nil
-		})
+	var gone sync.Map
+	err = each(hosts, chainsAtOnce, func(_ string, lines map[string][]client.Info) error {
+		v := visit{Outbox: o, lane: lane, posting: posting, gone: &gone}
+		return each(lines, retriesAtOnce, func(name string, line []client.Info) error { return v.drain(ctx, name, line) }) // in random order, so none starves
 	})
+	b.parked = slices.DeleteFunc(b.parked, func(info client.Info) bool {
+		_, is := gone.Load(info.Key)
+		return is
+	})
+	if len(b.parked) >= longLane {
+		o.backlogs.Store(lane, b)
+	}
+	return err
 }
 
-// withoutGaps returns a beginning of each chain in a lane. One listing is no snapshot: it may miss a notice that is parked
-// meanwhile, and yet have the next. But all that precede a listed notice were parked before it, so a second listing has them.
-func withoutGaps(list func() ([]client.Info, error)) ([]client.Info, error) {
-	first, err := list()
-	if err != nil {
-		return nil, err
-	}
-	last := map[string]string{}
-	for _, info := range first {
-		last[info.Tags[chainTag]] = info.Key
-	}
-	second, err := list()
-	return slices.DeleteFunc(second, func(info client.Info) bool { return info.Key > last[info.Tags[chainTag]] }), err
+// A visit is one host's part of a turn.
+type visit struct {
+	*Outbox
+	lane     string
+	posting  context.Context
+	gone     *sync.Map // of keys
+	failures atomic.Int64
 }
 
-// retryOne reports whether a parked notice is gone.
-func (o *Outbox) retryOne(ctx, posting context.Context, key string) (bool, error) {
-	sessions := client.Bytes(o.Fleet)
-	stored, err := call(ctx, func() (client.Session[[]byte], error) { return sessions.Get(ctx, key) })
-	n := decode(stored.Value)
-	if err == nil && n.Subscriber != "" {
-		n.URI, err = call(ctx, func() (string, error) { return o.CallbackOf(ctx, n) })
+func (v *visit) isOver() bool { return v.failures.Load() >= retriesAtOnce || v.posting.Err() != nil }
+
+// drain retries a line in runs that double, so a dead callback costs one read, and a sound one two rounds for many notices.
+// It goes on with what has been parked behind a busy line, since the feed posts a chain's notices only once none is left.
+func (v *visit) drain(ctx context.Context, name string, line []client.Info) error {
+	var to callback
+	for most, busy := 1, len(line) > 1; len(line) > 0 && !v.isOver(); {
+		run := line[:fitting(line[:min(most, len(line))], sizeOf)]
+		settled, err := v.retryRun(ctx, &to, run)
+		for _, info := range run[:settled] {
+			v.gone.Store(info.Key, true)
+		}
+		if settled < len(run) {
+			v.failures.Add(1)
+			return err
+		}
+		line, most = line[settled:], 2*settled
+		if len(line) == 0 && busy {
+			behind, err := v.listInOrder(ctx, v.lane, inChains(run[0].Tags[chainTag]))
+			if err != nil {
+				return err
+			}
+			line = linesOf(behind)[name]
+		}
 	}
-	if err != nil {
-		return errors.Is(err, client.ErrNotFound), err
+	return nil
+}
+
+// retryRun posts consecutive notices until one fails, and returns how many are gone.
+func (v *visit) retryRun(ctx context.Context, to *callback, run []client.Info) (settled int, err error) {
+	var posted []string
+	values, err := v.load(ctx, run)
+	for _, value := range values {
+		if value != nil {
+			var done bool
+			if done, err = v.retryOne(ctx, to, decode(value)); !done {
+				break
+			}
+			posted = append(posted, run[settled].Key)
+		}
+		settled++
+		v.failures.Add(-1)
+	}
+	if err := v.remove(ctx, posted); err != nil {
+		return 0, err
+	}
+	return settled, err
+}
+
+// retryOne reports whether a parked notice needs no further attempt.
+func (v *visit) retryOne(ctx context.Context, to *callback, n Notice) (settled bool, err error) {
+	n.URI, err = v.uriOf(ctx, to, n)
+	if err != nil || v.posting.Err() != nil {
+		return false, err
 	}
 	began, unwanted := time.Now(), n.Subscriber != "" && n.URI == ""
-	if !unwanted && !o.try(posting, n) {
+	if !unwanted && !v.try(v.posting, n) {
 		return false, nil
 	}
 	if time.Since(began) < sendTime/10 {
-		o.shunned.Delete(n.host())
+		v.shunned.Delete(n.host())
 	}
-	_, err = call(ctx, func() (int64, error) { return sessions.Remove(ctx, key) })
-	return err == nil || errors.Is(err, client.ErrNotFound), err
+	return true, nil
 }

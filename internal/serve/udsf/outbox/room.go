@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -29,7 +28,11 @@ type room struct {
 	byHost   map[string]int
 	used     int
 	claims   map[string][]*claim // by lane: those that its last listing may have missed
+	listings map[string]listing  // by lane
 }
+
+// A listing is how many notices a lane had, and for how many surveys that has served.
+type listing struct{ notices, surveys int }
 
 // A claim is the room of a notice that this process is parking, or has lately.
 type claim struct {
@@ -97,8 +100,7 @@ func (r *room) charge(host string) int { return min(r.byHost[host], r.size/2) }
 func (r *room) setLane(lane string, parked []client.Info, began time.Time) {
 	byHost, keys := map[string]int{}, map[string]bool{}
 	for _, info := range parked {
-		size, _ := strconv.Atoi(info.Tags[sizeTag])
-		byHost[info.Tags[hostTag]] += size
+		byHost[info.Tags[hostTag]] += sizeOf(info)
 		keys[info.Key] = true
 	}
 	r.mu.Lock()
@@ -116,7 +118,25 @@ func (r *room) setLane(lane string, parked []client.Info, began time.Time) {
 	for host, size := range byHost {
 		r.add(host, size)
 	}
-	r.byLane[lane] = byHost
+	r.byLane[lane], r.listings[lane] = byHost, listing{notices: len(parked)}
+}
+
+// expect returns how many notices a lane has if no other process has changed it, or zero if it is due to be listed.
+func (r *room) expect(lane string) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l := r.listings[lane]
+	l.surveys++
+	r.listings[lane] = l
+	if l.surveys > l.notices/longLane {
+		return 0
+	}
+	for _, c := range r.claims[lane] {
+		if !c.listed && c.size > 0 {
+			l.notices++
+		}
+	}
+	return l.notices
 }
 
 // resize returns the lanes that are known, of which a restore may have left fewer in use.
@@ -125,6 +145,7 @@ func (r *room) resize(size int) (lanes []string) {
 	defer r.mu.Unlock()
 	if r.byLane == nil {
 		r.byLane, r.byHost, r.claims = map[string]map[string]int{}, map[string]int{}, map[string][]*claim{}
+		r.listings = map[string]listing{}
 	}
 	r.size, r.used = size, 0
 	for host := range r.byHost {
@@ -133,15 +154,15 @@ func (r *room) resize(size int) (lanes []string) {
 	return slices.Collect(maps.Keys(r.byLane))
 }
 
-// surveyLife is for how long a page of events goes by a survey. Listing a long lane takes so long
-// that a feed which waited for it each time would fall behind, and cost the other hosts their notices.
+// surveyLife is for how long a survey is reason enough to drop a notice.
 const surveyLife = 3 * retryEvery
 
-// knowRoom begins a survey if the lanes have been retried since the last. It waits only if that one is out of date.
-func (o *Outbox) knowRoom(ctx context.Context) error {
+// knowRoom begins a survey if the lanes have been retried since the last. The feed must not wait for a long lane's listing,
+// so it waits only for the first survey, or if one that is out of date leaves no room for some of these notices.
+func (o *Outbox) knowRoom(ctx context.Context, lanes map[string][]Notice) error {
 	r := &o.room
 	r.mu.Lock()
-	age := time.Since(r.surveyed)
+	age, wait := time.Since(r.surveyed), r.surveyed.IsZero()
 	r.mu.Unlock()
 	if age < retryEvery {
 		return nil
@@ -150,7 +171,10 @@ func (o *Outbox) knowRoom(ctx context.Context) error {
 		o.survey(context.WithoutCancel(ctx))
 		return nil, nil
 	})
-	if age > surveyLife {
+	for _, notices := range lanes {
+		wait = wait || age > surveyLife && slices.ContainsFunc(notices, func(n Notice) bool { return !r.admits(digest(n.host())) })
+	}
+	if wait {
 		select {
 		case <-done:
 		case <-ctx.Done():
@@ -159,7 +183,8 @@ func (o *Outbox) knowRoom(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// survey lists every lane. One whose group is down keeps its last size.
+// survey lists every lane, but only counts a long one while that is within a sixteenth of what it expects.
+// One whose group is down keeps its last size.
 func (o *Outbox) survey(ctx context.Context) {
 	r, lanes := &o.room, map[string]bool{}
 	for number := range o.Lanes() {
@@ -171,6 +196,12 @@ func (o *Outbox) survey(ctx context.Context) {
 	_ = each(lanes, chainsAtOnce, func(lane string, _ bool) error {
 		ctx, cancel := context.WithTimeout(ctx, sendTime)
 		defer cancel()
+		if expected := int64(r.expect(lane)); expected > 0 {
+			count, err := call(ctx, func() (int64, error) { return o.Fleet.Count(ctx, client.Filter{Prefix: o.noticesOf(lane)}) })
+			if err != nil || max(count-expected, expected-count) <= expected/16 {
+				return err
+			}
+		}
 		began := time.Now()
 		parked, err := o.find(ctx, lane, client.Condition{}, 0)
 		if err == nil {

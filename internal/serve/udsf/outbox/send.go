@@ -1,13 +1,13 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
-	"example.com/muster/client"
-	"example.com/muster/internal/store/filter"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 	shunTime = 30 * time.Second
 	// chainsAtOnce bounds the concurrent posts to one host, for one page of events or one lane. A page's hosts share postsAtOnce.
 	chainsAtOnce, postsAtOnce = 64, 1024
-	// TrustTime is how long Send goes by one answer of CallbackOf.
+	// TrustTime is how long one answer of CallbackOf is used.
 	TrustTime = 100 * time.Millisecond
 )
 
@@ -33,8 +33,8 @@ type page struct {
 
 type callback struct {
 	sync.Mutex
-	uri   string
-	asked time.Time
+	uri, nonce string
+	asked      time.Time
 }
 
 // Send returns nil once each notice has been delivered, parked, found unwanted or reported as lost.
@@ -51,13 +51,15 @@ func (o *Outbox) Send(ctx context.Context, notices []Notice) error {
 		lanes[lane] = append(lanes[lane], chain)
 	}
 	hosts := map[string]map[string]string{} // the lane of each chain to be posted, which stays together even if its URI changes
+	behind := map[string][]Notice{}         // by lane: those of the other chains
 	err := each(lanes, chainsAtOnce, func(lane string, inLane []string) error {
-		waiting, err := o.parkedAmong(ctx, lane, inLane)
+		var waiting sync.Map
+		err := o.parkedAmong(ctx, lane, inLane, chainsInSearch, &waiting)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		for _, chain := range inLane {
-			if waiting[chain] {
-				p.undelivered[lane] = append(p.undelivered[lane], chains[chain]...)
+			if _, waits := waiting.Load(chain); waits {
+				behind[lane] = append(behind[lane], chains[chain]...)
 				continue
 			}
 			first := chains[chain][0]
@@ -72,6 +74,8 @@ func (o *Outbox) Send(ctx context.Context, notices []Notice) error {
 	if err != nil {
 		return err
 	}
+	var parking errgroup.Group // beside the posts, so that the page takes no longer than without it
+	parking.Go(func() error { return o.parkAll(ctx, behind, true) })
 	inHand := o.sending.Add(int64(len(notices)))
 	defer o.sending.Add(-int64(len(notices)))
 	posting, cancel := context.WithTimeout(ctx, sendTime+time.Duration(inHand)*timePerNotice)
@@ -81,45 +85,46 @@ func (o *Outbox) Send(ctx context.Context, notices []Notice) error {
 			return p.send(ctx, posting, lane, chains[chain])
 		})
 	})
-	if err != nil || len(p.undelivered) == 0 {
+	if err := cmp.Or(err, parking.Wait()); err != nil {
 		return err
 	}
-	if err := o.knowRoom(ctx); err != nil {
-		return err
-	}
-	return each(p.undelivered, chainsAtOnce, func(lane string, notices []Notice) error { return o.park(ctx, lane, notices) })
+	return o.parkAll(ctx, p.undelivered, false)
 }
 
-// parkedAmong returns those of a lane's chains that have a parked notice. A dead host keeps
-// every lane in use, so a search for each chain would slow the feed for all the others.
-func (o *Outbox) parkedAmong(ctx context.Context, lane string, chains []string) (map[string]bool, error) {
-	parked := map[string]bool{}
-	for some := range slices.Chunk(slices.Clone(chains), filter.MaxNodes-1) {
-		for len(some) > 0 {
-			var either []client.Condition
-			for _, chain := range some {
-				either = append(either, client.Equal(chainTag, chain))
-			}
-			found, err := o.find(ctx, lane, client.Or(either...), len(some))
-			if err != nil {
-				return nil, err
-			}
+func (o *Outbox) parkAll(ctx context.Context, lanes map[string][]Notice, inUse bool) error {
+	if len(lanes) == 0 {
+		return nil
+	} else if err := o.knowRoom(ctx, lanes); err != nil {
+		return err
+	}
+	return each(lanes, chainsAtOnce, func(lane string, notices []Notice) error { return o.park(ctx, lane, notices, inUse) })
+}
+
+// parkedAmong notes those of a lane's chains that have a parked notice. A dead host keeps every lane in use, so each search
+// is for several chains. If long ones fill its reply, the rest are sought in smaller sets. That takes three rounds at most.
+func (o *Outbox) parkedAmong(ctx context.Context, lane string, chains []string, inSearch int, parked *sync.Map) error {
+	var searches errgroup.Group
+	for some := range slices.Chunk(chains, inSearch) {
+		searches.Go(func() error {
+			found, err := o.find(ctx, lane, inChains(some...), len(some))
+			rest := slices.Clone(some)
 			for _, info := range found {
-				parked[info.Tags[chainTag]] = true
+				parked.Store(info.Tags[chainTag], true)
+				rest = slices.DeleteFunc(rest, func(chain string) bool { return chain == info.Tags[chainTag] })
 			}
 			if len(found) < len(some) { // so there are no more
-				break
+				return err
 			}
-			some = slices.DeleteFunc(some, func(chain string) bool { return parked[chain] })
-		}
+			return o.parkedAmong(ctx, lane, rest, max(inSearch/4, 1), parked)
+		})
 	}
-	return parked, nil
+	return searches.Wait()
 }
 
 // send posts a chain's notices until one fails, and leaves the rest to be parked.
 func (p *page) send(ctx, posting context.Context, lane string, notices []Notice) (err error) {
 	for i, n := range notices {
-		n.URI, err = p.uriOf(ctx, n)
+		n.URI, err = p.uriOf(ctx, p.callbacks[n.Subscriber], n)
 		if n.URI == "" {
 			return err
 		} else if !p.tryPromptly(posting, n) {
@@ -133,20 +138,20 @@ func (p *page) send(ctx, posting context.Context, lane string, notices []Notice)
 }
 
 // uriOf returns where a notice goes, or "" if its subscription has ended.
-func (p *page) uriOf(ctx context.Context, n Notice) (string, error) {
+func (o *Outbox) uriOf(ctx context.Context, c *callback, n Notice) (string, error) {
 	if n.Subscriber == "" {
 		return n.URI, nil
 	}
-	needed, c := time.Now(), p.callbacks[n.Subscriber]
+	needed := time.Now()
 	c.Lock()
 	defer c.Unlock()
-	if needed.Sub(c.asked) >= TrustTime {
+	if needed.Sub(c.asked) >= TrustTime || c.nonce != n.Nonce {
 		asked := time.Now()
-		uri, err := call(ctx, func() (string, error) { return p.CallbackOf(ctx, n) })
+		uri, err := call(ctx, func() (string, error) { return o.CallbackOf(ctx, n) })
 		if err != nil {
 			return "", err
 		}
-		c.uri, c.asked = uri, asked
+		c.uri, c.nonce, c.asked = uri, n.Nonce, asked
 	}
 	return c.uri, nil
 }

@@ -7,12 +7,27 @@ import (
 	"slices"
 	"strconv"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/serve/replies"
 )
 
-// bytesAtOnce is how much of a chain is parked in one round of its group. The feed waits
-// meanwhile, so with a round for each notice, one busy record would hold up all other callbacks.
+// bytesAtOnce is how much of a chain is parked, read or removed in one round of its group. The feed waits
+// for parking, so with a round for each notice, one busy record would hold up all other callbacks.
 const bytesAtOnce = 512 << 10
+
+// fitting returns how many notices from the front of some go in one round. That is at least one.
+func fitting[T any](some []T, sizeOf func(T) int) int {
+	n := 1
+	for size := sizeOf(some[0]); n < len(some) && size+sizeOf(some[n]) <= bytesAtOnce; n++ {
+		size += sizeOf(some[n])
+	}
+	return n
+}
+
+func sizeOf(parked client.Info) int {
+	size, _ := strconv.Atoi(parked.Tags[sizeTag])
+	return size
+}
 
 // A parking is a notice that has its room, and is about to be stored.
 type parking struct {
@@ -43,14 +58,7 @@ func (o *Outbox) store(ctx context.Context, some []parking) error {
 	for _, p := range some {
 		commands = append(commands, p.command())
 	}
-	reply, err := call(ctx, func() ([]byte, error) { return o.Fleet.Raw().Transact(ctx, commands) })
-	if err != nil {
-		return err
-	}
-	results := slices.Repeat([][]byte{reply}, len(some))
-	if reply[0] != '-' {
-		results = slices.Collect(replies.Elements(reply))
-	}
+	results, err := o.transact(ctx, commands)
 	for i, result := range results {
 		o.room.end(some[i].claim, result[0] != '-')
 		switch {
@@ -63,4 +71,55 @@ func (o *Outbox) store(ctx context.Context, some []parking) error {
 		}
 	}
 	return err
+}
+
+// load reads some notices of a lane in one round. The value of one that has gone is nil.
+func (o *Outbox) load(ctx context.Context, parked []client.Info) (values [][]byte, _ error) {
+	words := [][]byte{[]byte("MGET")}
+	for _, info := range parked {
+		words = append(words, []byte(info.Key))
+	}
+	reply, err := call(ctx, func() ([]byte, error) { return o.Fleet.Raw().Read(ctx, words) })
+	if err != nil {
+		return nil, err
+	} else if reply[0] == '-' {
+		return nil, fmt.Errorf("notices could not be read: %s", bytes.TrimSpace(reply[1:]))
+	}
+	for element := range replies.Elements(reply) {
+		var value []byte
+		if kind, size, header := replies.Header(element); kind == '$' && size >= 0 {
+			value = element[header:][:size]
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+// remove deletes some notices of a lane at one instant.
+func (o *Outbox) remove(ctx context.Context, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	var commands [][][]byte
+	for _, key := range keys {
+		commands = append(commands, [][]byte{[]byte("SESSION.REMOVE"), []byte(key)})
+	}
+	results, err := o.transact(ctx, commands)
+	for _, result := range results {
+		if result[0] == '-' && !bytes.HasPrefix(result, []byte("-NOTFOUND")) {
+			err = fmt.Errorf("a notice could not be removed: %s", bytes.TrimSpace(result[1:]))
+		}
+	}
+	return err
+}
+
+// transact returns a reply for each command.
+func (o *Outbox) transact(ctx context.Context, commands [][][]byte) ([][]byte, error) {
+	reply, err := call(ctx, func() ([]byte, error) { return o.Fleet.Raw().Transact(ctx, commands) })
+	if err != nil {
+		return nil, err
+	} else if reply[0] == '-' {
+		return slices.Repeat([][]byte{reply}, len(commands)), nil
+	}
+	return slices.Collect(replies.Elements(reply)), nil
 }
