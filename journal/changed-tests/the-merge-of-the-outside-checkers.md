@@ -38,8 +38,19 @@ Each ran once, with `-ease` 4 or 6, on three cores of a machine whose load was 2
 | `upgrade` | **failed.** Every step of the upgrade passed, but the reading back had done only 6,694 of 7,109 keys after its 60 s. It went on at an even pace, and no answer was wrong |
 | `pods-rollbacks` | all twelve faults held. **It failed at the end:** a restore was killed as it ended, and its repeat now says that it has finished, where it used to offer a new plan. `persist` now takes that for success, and the restored data is judged as before. That change has not been run |
 
+## A second reading of `persist`
+
+Another model read `4609d024`, and did not run it. **It is as strict, and in one way stricter.**
+
+- The message counts only for `restore`, and only after an earlier attempt. The command prints it only if every group is open, and names this very plan as its last restore.
+- The reads during the restore, `settle`, the listing and `readAll` all follow as before. So a false message would still show.
+- The old code confirmed a new plan there, and restored again, which would have hidden a bad first restore. Now the first is what is judged.
+
+One thing is no longer covered by that second restore. A repeat that says this skips the last steps of the killed command: `signAfresh`, and the wait of up to 5 s until new IDs are accepted.
+`judgeLateIDs` already allows for those 5 s, and no more. If deeds are left unsigned, that is the product's fault, and the check no longer hides it.
+
 ## The loose scripts
 
 The 61 that are named for a bug, or a lead, and need no earlier release were run against the build of that day.
-57 passed. Three could not set up: two need an argument, and `two-slow-followers-and-a-dead-one-stop-timers` lost its leader. **One [shows an open bug](../bugs/a-failing-callback-slowed-a-sound-one.md#what-is-still-open),** in two runs of three.
+57 passed. Three could not set up: two need an argument, and `two-slow-followers-and-a-dead-one-stop-timers` lost its leader. **One [showed a bug](../bugs/a-failing-callback-slowed-a-sound-one.md#a-long-lane-still-cost-the-other-callback-its-notices),** in two runs of three.
 Those of upgrades from `85a9e87a`, and those with `check` or `random` in their names, were not run. Nothing replaces the random ones but the simulator and the outside check.

@@ -6,7 +6,7 @@ A model that had written none of these fixes tried to break them. Fleets of one 
 
 - The proxy [refused a write on account of the one before it](../bugs/the-proxy-reorders-a-pipeline.md), with `NOPERM` or `OOM`. Mended.
 - A fast date [released held births early](../bugs/corrected-clocks-refused-new-ids-later.md). Mended.
-- Nudsf delivers a record's parked notices one by one, with about three rounds for each, here some 50 a second. A sound callback whose page had timed out once was then 44 s behind. That code is as in `edbca18c`, and it is still open.
+- Nudsf delivers a record's parked notices one by one, with about three rounds for each, here some 50 a second. A sound callback whose page had timed out once was then 44 s behind. That code is as in `edbca18c`, and [has been mended](../bugs/a-failing-callback-slowed-a-sound-one.md).
 
 ## What held
 
