@@ -63,7 +63,8 @@ func besideTheLong(parked []client.Info) (conditions []client.Condition) {
 		if strand := info.Tags[strandTag]; strand != "" {
 			line = tag{strandTag, strand}
 		}
-		if counts[host]++; lines[host] == nil {
+		counts[host]++
+		if lines[host] == nil {
 			lines[host] = map[tag]bool{}
 		}
 		lines[host][line] = true

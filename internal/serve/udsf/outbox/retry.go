@@ -119,7 +119,8 @@ func (v *visit) retryRun(ctx context.Context, to *callback, run []client.Info) (
 	for _, value := range values {
 		if value != nil {
 			var done bool
-			if done, err = v.retryOne(ctx, to, decode(value)); !done {
+			done, err = v.retryOne(ctx, to, decode(value))
+			if !done {
 				break
 			}
 			posted = append(posted, run[settled].Key)
