@@ -24,5 +24,13 @@ A copy contains another if either passes through the other's last entry, in an e
 
 **What it cannot know.** A trial that began from the best copy contains it, and wins, with whatever the trial wrote or deleted. So does a trial's file that has no rival. The plan names the file that it takes.
 
+**Second reader** (a model). That remainder is an open bug, and no limit. A trial and a true recovery can leave the same file, but the two runs look alike only if the records are lost, or have moved on to a later era.
+While they are whole and name the best copy's era, a later one was never the fleet's, and the plan could ask. It does not say that it passed over a copy. It also ignores a `--copy` that names the contained one, or no copy at all.
+Letting `--copy` beat a copy that contains it is no fix: a name that was given for one fork would then lose writes in other hash slots. `TestOpenBugATrialThatNoRecordKnowsWinsOverTheChosenCopy` shows it, with a descent that is made by hand.
+
+The manual left out that between two latched logs a later epoch wins without proof (`TestAmongLatchedLogsALaterEpochWinsWithoutProof`). That is right unless voters run on a trial's disks, since the later owner has served.
+A fork of three with three `--copy` flags held (`TestTheFirstNamedOfThreeForksWins`), and so did one across a restore (`TestALogThatWasRestoredAndOneFromBeforeThatHaveForked`).
+By reading, a serving source's parcel has no arrivals in its descent, so an earlier owner's file makes a needless fork with it. That asks, and loses nothing.
+
 **Test.** The four scenarios of `internal/lab/sim/forks_test.go`, each with a mutant. `TestTheCommandsThatAForkOffersKeepTheChosenCopy` runs the printed commands on real processes, and checks both forms of "Not used".
 `spec/forks.pml` has the rule within one epoch.

@@ -14,3 +14,6 @@ The refusal changes nothing. Its message blames another operator's move, which i
 The referee excused more than it had to, in two ways. The process could be behind anywhere in the awaited range, and not just in the ordered hash slots. And the order could be of any epoch, though only one that goes beyond the awaited epoch is explained by this.
 It now requires both. The seed passes, and still fails without the excuse.
 The gap in time stays, since judging as the answer arrives would fail a right refusal.
+
+**A reader of that tightening** (a model, by reading). Sound. The new excuse implies the old one: it looks at the part of the awaited range that is ordered, at the same epoch, and adds a condition. So it can only fail more runs.
+The excuse still covers the whole order if one hash slot qualifies, which is right, since a source refuses an order as a whole.
