@@ -1,6 +1,6 @@
 # Three false alarms of the outside check
 
-[One run](../runs/the-alarms-of-five-scenarios.md) raised them. No fault, load, seed or time limit has changed. A model made these changes, and **no second reader has checked them yet**.
+[One run](../runs/the-alarms-of-five-scenarios.md) raised them. No fault, load, seed or time limit has changed. A model made these changes, and [another read them](#a-second-reading).
 
 | what | was | is |
 |---|---|---|
@@ -11,3 +11,14 @@
 **The scenario's word is not quite true.** It has restored one or two hosts, so the advice that is printed would have it recover without the flag, and then recover each group. That path admits a loss, so the checker would have to excuse every key that was in use, and the scenario would no longer show that a restored minority loses nothing. With the flag it still has to. The other path is in `TestWitnessesThatShareHostsLatchWhenThreeOfThoseStartAgain`.
 
 The scenario allows the latch and does not require it, since that depends on how long the three ran alone. `cloned-hosts` and the simulator require it.
+
+## A second reading
+
+It used the code and the simulator, and did not run the scenarios.
+
+| change | verdict |
+|---|---|
+| `hosts-back` | The old test was wrong. With one host restored and two behind, three disks lack a commit, just as if three had been restored. The check reads only the first doubt, but that is enough, since only `roll_call = "manual"` is listed after this one. The latch is now required by `TestARestoredMinorityOfSharedHostsBesideTwoThatLagLatchesForThatAlone` |
+| its `--not-restored` | Accepted. The flag only keeps the records, so every loss is still a breach, and the honest path would excuse some. It is no example for an operator. The scenario no longer shows that such witnesses restart unaided, which is no longer promised |
+| `TOOLATE` | Sound. If any of the transaction's writes did run, a later read is a breach. The replies to its reads are not judged, as was already so when the first reply was `TOOLATE` |
+| `ErrOverloaded` | The old test was wrong, since `edbca18c` documents the quarter too. **The new one is not as strict as it could be, and was not tightened.** It would pass a client that held calls back without cause. Neither the client's counters nor the record show whether a group refused that client, and a new witness of that needs runs on real voters |

@@ -44,7 +44,18 @@ The scenario did not expect it. After 150 s its operator recovered the witnesses
 
 Every key was read back, and no other history lacked an order, though no loss was excused. So nothing shows a wrong answer. [The checker is changed](../changed-tests/three-false-alarms-of-the-outside-check.md).
 
-Run once more with that change and a later build, it had 129,427 calls and no breach, and the checker caught 48 of 48 forgeries. A witness latched in each of its six rounds, even where the three had been alone for only 0.2 or 0.6 s, which is less than the table in `docs/operate/witnesses.md` would suggest.
+Run once more with that change and a later build, it had 129,427 calls and no breach, and the checker caught 48 of 48 forgeries. A witness latched in each of its six rounds, even where the three had been alone for only 0.2 or 0.6 s, which is less than the table in `docs/operate/witnesses.md` then suggested.
+
+A second reader (a model) found a cause in the simulator: a restored disk and two that lag are three that lack a commit. The table now has that. Each case had 60 seeds, on shared hosts:
+
+| case | latches |
+|---|---|
+| forming; a power cut after that, or amid writes; a shutdown amid writes | 0 |
+| three alone for 0.2, 0.6 or 1.2 s, idle or writing, then a power cut | 0 |
+| three alone for 0.2 s and writing, then a power cut, and one or two restored | 60 |
+| two paused for 0.2 s, while three restart | 60 |
+| a second power cut at a roll call's first, second, third or fifth promise | 41, 16, 0 and 0. None for witnesses that are apart |
+| a second power cut 0 to 1 s after the founding | 0 |
 
 ## Too many calls
 
