@@ -55,7 +55,7 @@ func (c *salvageCmd) save(ctx context.Context, options backups.BackupOptions) (*
 // salvagedFlags are how a recover is told of the sessions that only an earlier owner's disks have.
 type salvagedFlags struct {
 	Salvaged []string `sep:"none" placeholder:"PATH" help:"What muster salvage has written, or - for standard input. It may be repeated. Hash slots that a log lacks get their latest copy."`
-	Copy     []string `sep:"none" placeholder:"NAME" help:"Where the copies of a hash slot have forked, take this one. Without it the plan lists them. It may be repeated, and the first that applies wins."`
+	Copy     []string `sep:"none" placeholder:"NAME" help:"Take this copy, even over a later one. NAME:forks takes it only where copies have forked. The plan lists those. It may be repeated, and the first that applies wins."`
 	Identity string   `placeholder:"FILE" help:"The age identity file, if that is encrypted."`
 	// GiveUpCopies saves fetching old disks. It is off because those may have the only copy of some sessions. Turn it
 	// on if they are gone, or too old to be of use. See journal/bugs/a-rollback-across-two-moves-lost-sessions.md.
@@ -97,7 +97,7 @@ func (f salvagedFlags) String() (flags string) {
 func refuseUnlessChosen(c *admin.Client, flags string, fork *rescue.Fork) error {
 	var commands string
 	for _, one := range fork.Copies {
-		commands += "\n  " + c.Command("recover", "%s --copy %s", flags, admin.ShellWord(one.Name()))
+		commands += "\n  " + c.Command("recover", "%s --copy %s", flags, admin.ShellWord(one.Choice()))
 	}
 	return fmt.Errorf(`%w, as the plan says under "Forked".
 Nothing has been changed. Name the one that clients wrote to. What only the others have will be lost:%s`, rescue.ErrForked, commands)

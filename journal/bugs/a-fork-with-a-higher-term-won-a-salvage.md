@@ -26,7 +26,18 @@ A copy contains another if either passes through the other's last entry, in an e
 
 **Second reader** (a model). That remainder is an open bug, and no limit. A trial and a true recovery can leave the same file, but the two runs look alike only if the records are lost, or have moved on to a later era.
 While they are whole and name the best copy's era, a later one was never the fleet's, and the plan could ask. It does not say that it passed over a copy. It also ignores a `--copy` that names the contained one, or no copy at all.
-Letting `--copy` beat a copy that contains it is no fix: a name that was given for one fork would then lose writes in other hash slots. `TestOpenBugATrialThatNoRecordKnowsWinsOverTheChosenCopy` shows it, with a descent that is made by hand.
+Letting `--copy` beat a copy that contains it is no fix: a name that was given for one fork would then lose writes in other hash slots. A test showed it, with a descent that was made by hand.
+
+**The mend.** Whole records, or a retired group's closed ones, disown a copy if its last era is no older than their bases, and is not their base, owner or a grant.
+Such a copy displaces no other, and is a fork even alone. `--copy NAME` beats any copy, and a source's parcel too. A name of no copy is an error.
+The reader's objection stands for a printed command, so that says `NAME:forks`, with the earlier meaning, if the copy is outdone in some other hash slot.
+The cost is one needless question where the witnesses have gone back to before a true era.
+`TestATrialThatNoRecordKnowsNeverWinsUnasked` and `TestANamedCopyWinsOverOneThatContainsIt` have three mutants. No model has the records' part.
+
+**What remains.** Take a run in which the fleet is recovered on the best copy and saves writes, and one in which a trial does the same. They leave the same files.
+If a record is lost, it may be the only one that gave that era receipts. If a later era has noted, its base has replaced the earlier. So the records are alike too, and no plan can tell the runs apart.
+A plan could still ask about every such copy, but the question would then come with every true recovery, and carry no evidence. That is in `docs/limits.md`.
+A plan without files does not apply the rule, and `--side` chooses among the voters' logs as before. `salvage --data` reads no records, so a trial's disk still displaces the others in its file, which `recover` then disowns.
 
 The manual left out that between two latched logs a later epoch wins without proof (`TestAmongLatchedLogsALaterEpochWinsWithoutProof`). That is right unless voters run on a trial's disks, since the later owner has served.
 A fork of three with three `--copy` flags held (`TestTheFirstNamedOfThreeForksWins`), and so did one across a restore (`TestALogThatWasRestoredAndOneFromBeforeThatHaveForked`).

@@ -26,7 +26,7 @@ var salvageMutants = []mutant{
 		{salvagePlan, "isSavedBefore(era)", "isSavedBefore(math.MaxUint64)"},
 	}},
 	{"salvage: a recovered source's parcel is always the best", "TestASavedLogGoesBeforeTheParcelOfASourceThatWasRecoveredOnLess", []edit{
-		{salvagePlan, "return own == nil || !own.contains(best, hashSlot)", "return own == nil"},
+		{salvagePlan, "return own == nil || own.overruled[hashSlot] || !own.contains(best, hashSlot)", "return own == nil"},
 	}},
 	{"salvage: copies rank by their last entries", "TestOfTwoSavedLogsOnlyOneThatContainsTheOtherWinsUnasked", []edit{
 		{forksPlan, "c.Descent.Contains(hashSlot, other.Descent.Log)", "c.Last.Compare(other.Last) >= 0"},
@@ -35,7 +35,16 @@ var salvageMutants = []mutant{
 		{forksPlan, "order > 0 && inService", "order > 0 && (inService || true)"},
 	}},
 	{"salvage: the operator's choice is not followed", "TestTheOperatorChoosesBetweenASavedLogAndASourceThatWasRecoveredOnLessAndHasLatchedAgain", []edit{
-		{forksPlan, "winner == nil || c.contains(winner, hashSlot)", "true"},
+		{forksPlan, "winner != nil && c.equals(winner, hashSlot)", "winner != nil"},
+	}},
+	{"salvage: an era that no record knows wins unasked", "TestATrialThatNoRecordKnowsNeverWinsUnasked", []edit{
+		{forksPlan, "return g.Set.Noted && ", "return false && "},
+	}},
+	{"salvage: a named copy wins only its forks", "TestANamedCopyWinsOverOneThatContainsIt", []edit{
+		{forksPlan, "p.chosenOf(all, best)", "p.chosenOf(best, best)"},
+	}},
+	{"salvage: a parcel goes before a named copy", "TestANamedCopyWinsOverOneThatContainsIt", []edit{
+		{salvagePlan, "own.overruled[hashSlot] || ", ""},
 	}},
 	{"salvage: any saved log lets its group delete a copy", "TestASavedLogThatLacksWritesDoesNotLetItsGroupDeleteThem", []edit{
 		{salvagePlan, " && c.contains(own, hashSlot)", ""},

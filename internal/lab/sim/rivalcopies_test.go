@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/roster"
@@ -86,11 +85,10 @@ func TestAmongLatchedLogsALaterEpochWinsWithoutProof(t *testing.T) {
 }
 
 // The simulator has no second set of witnesses, so the trial's file is made from the true one, with the era that a trial would add.
-func TestOpenBugATrialThatNoRecordKnowsWinsOverTheChosenCopy(t *testing.T) {
-	showsOpenBug(t, "the plan takes the trial's file, though the other was named", func(w *World) bool {
-		f := NewFleet(w, 1, 2)
-		f.FormAll()
-		f.StartLoad(time.Hour)
+func TestATrialThatNoRecordKnowsNeverWinsUnasked(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		save(f.World, "{ue}later")
+		f.Run(second)
 		rollBackAcross(f, func() { moveTo(f, 1) })
 		best := f.Salvage(examineAll(f).Found[0])[0]
 		trial := best
@@ -99,8 +97,39 @@ func TestOpenBugATrialThatNoRecordKnowsWinsOverTheChosenCopy(t *testing.T) {
 			keyspace.Span{Era: trial.Last.Term, Founding: [8]byte{1}, First: best.Last.Index + 1, Last: trial.Last.Index, LastTerm: trial.Last.Term})
 		latchOn(f, f.World, noDisks)
 		e := examineAll(f)
-		e.Saved, e.Chosen = []rescue.Copy{best, trial}, []string{best.Name()}
-		plan := rescue.NewPlan(f.operator(), e, false)
-		return len(plan.Forks()) == 0 && slices.ContainsFunc(plan.Groups[0].Salvaged, func(s rescue.Salvage) bool { return s.From.Saved == "trial" })
+		for _, e.Saved = range [][]rescue.Copy{{trial}, {best, trial}, {trial, best}} {
+			forks := rescue.NewPlan(f.operator(), e, false).Forks()
+			f.Require("each group's part offers every file", len(forks) == 2 && len(forks[0].Copies) == len(e.Saved) && len(forks[1].Copies) == len(e.Saved))
+		}
+		e.Chosen = []string{best.Name()}
+		carryOut(f, rescue.NewPlan(f.operator(), e, false)) // the trial's file is empty
+		stillHas(f, 1, "{ue}later")
+	})
+}
+
+func TestANamedCopyWinsOverOneThatContainsIt(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		save(f.World, "{ue}earlier")
+		f.Run(second)
+		older := f.BackUp()
+		save(f.World, "{ue}later")
+		f.Run(second)
+		better := f.BackUp()
+		rollBackAcross(f, func() { moveTo(f, 1) })
+		latchOn(f, f.World, older)
+		saved := f.Salvage(examineAll(f).Found[0])
+		latchOn(f, f.World, better)
+		e := examineAll(f)
+		e.Saved = saved
+		naming := func(names ...string) *rescue.Plan {
+			e.Chosen = names
+			return rescue.NewPlan(f.operator(), e, false)
+		}
+		f.Require("a name of nothing is refused", naming(saved[0].Name(), "g0-typo").CheckChosen() != nil)
+		limited := naming(saved[0].Name() + ":forks")
+		f.Require("a name for forks changes nothing else", limited.CheckChosen() == nil && limited.ID == naming().ID)
+		carryOut(f, naming(saved[0].Name()))
+		stillHas(f, 1, "{ue}earlier")
+		f.Require("the other copy's write is gone", answerOf(f, 1, get("{ue}later")).Status == session.NotFound)
 	})
 }

@@ -197,6 +197,9 @@ func printForks(p admin.Printer, forks []*rescue.Fork) {
 			if c.Contents != nil {
 				p.Printf(", with %s there", admin.Count(c.Contents.SessionsIn(f.HashSlots...), "session"))
 			}
+			if c.Disowned {
+				p.Printf(". The records do not know its last era, so it may be from a trial")
+			}
 			p.Printf(".%s\n", describeEras(c.Descent.Log))
 		}
 	}

@@ -29,7 +29,7 @@ type Choices struct {
 	Dead rescue.Dead
 	// Salvaged have copies of hash slots, for the logs that lack them.
 	Salvaged Salvages
-	// Copies names those that are to win where they have forked.
+	// Copies names those that are to win.
 	Copies []string
 }
 
@@ -68,7 +68,8 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 			return !matters || slices.Contains(numbers, group)
 		}))
 	}
-	return rescue.NewPlan(operator, e, choices.ForgetRecords), nil
+	plan := rescue.NewPlan(operator, e, choices.ForgetRecords)
+	return plan, plan.CheckChosen()
 }
 
 // PlanAll plans for all that a report shows to be latched, or to wait for the dead. Witnesses come first, in a plan of

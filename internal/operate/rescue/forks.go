@@ -5,16 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 // A later epoch, term or index does not make a copy better. A trial of some snapshots, or a recovery on older disks, goes on
 // from an earlier state, and soon has higher numbers than the log that clients wrote to. So a copy wins unasked only if it
-// provably contains every other. Otherwise the operator chooses. spec/forks.pml models this.
+// provably contains every other, and the records do not disown it. Otherwise the operator chooses. spec/forks.pml models containment.
 
 // ErrForked means that a plan is waiting for that choice.
-var ErrForked = errors.New("some hash slots have several copies, and none is known to contain the others")
+var ErrForked = errors.New("some hash slots have no copy that is known to be the right one")
 
 // A Fork is some hash slots, and the copies of them between which the operator must choose.
 type Fork struct {
@@ -25,6 +27,53 @@ type Fork struct {
 // Name is what the operator chooses a copy by.
 func (c *Copy) Name() string { return fmt.Sprintf("g%d-%.12s", c.Group, cmp.Or(c.Saved, "voters")) }
 
+// onlyForks, after a name, keeps the copy from winning where another would win unasked.
+const onlyForks = ":forks"
+
+// Choice is the name that settles the copy's forks, and costs no other hash slot its latest copy.
+func (c *Copy) Choice() string {
+	if c.outdone {
+		return c.Name() + onlyForks
+	}
+	return c.Name()
+}
+
+// CheckChosen returns an error if the plan looks for copies, and the operator has named one that it does not know.
+func (p *Plan) CheckChosen() error {
+	var names []string
+	for _, c := range p.known {
+		names = append(names, c.Name())
+	}
+	slices.Sort(names)
+	for _, name := range p.Chosen {
+		if p.Census != nil && !slices.Contains(names, strings.TrimSuffix(name, onlyForks)) {
+			return fmt.Errorf("--copy %q names none of this plan's copies, which are %v: correct it, add its --salvaged, or leave it out", name, slices.Compact(names))
+		}
+	}
+	return nil
+}
+
+// disowns reports whether a group's records would know a copy's last era if that had been the fleet's, and do not.
+// It leaves a plan without files alone, since the operator chooses among the voters' own logs by [Finding.Side].
+func (p *Plan) disowns(c *Copy) bool {
+	if len(p.Saved) == 0 || len(c.Descent.Log) == 0 || c.Group >= len(p.Census.Groups) {
+		return false
+	}
+	g, end := p.Census.Groups[c.Group], c.Descent.Log[len(c.Descent.Log)-1]
+	era := witness.Founding{Era: end.Era, ID: end.Founding}
+	for _, r := range g.Records() {
+		if era.Era < r.Base.Founding.Era || era == r.Base.Founding || era == r.Owner || slices.Contains(r.Granted, era) {
+			return false
+		}
+	}
+	return g.Set.Noted && (g.Set.Whole() || g.Closed)
+}
+
+// equals reports whether two copies have the same writes to a hash slot.
+func (c *Copy) equals(other *Copy, hashSlot int) bool {
+	return c.contains(other, hashSlot) && other.contains(c, hashSlot)
+}
+
 // contains reports whether a copy has every write to a hash slot that another has.
 func (c *Copy) contains(other *Copy, hashSlot int) bool {
 	order := cmp.Compare(c.rank(hashSlot), other.rank(hashSlot))
@@ -33,11 +82,12 @@ func (c *Copy) contains(other *Copy, hashSlot int) bool {
 	return c == other || order > 0 && inService || order >= 0 && c.Descent.Contains(hashSlot, other.Descent.Log)
 }
 
-// rivals returns the copies of a hash slot, up to some epoch, that no other goes beyond. Several of them may be equal.
-func rivals(copies []*Copy, hashSlot int, epoch uint32) []*Copy {
-	all := slices.DeleteFunc(slices.Clone(copies), func(c *Copy) bool { return !c.has(hashSlot, epoch) })
+// rivals returns the copies of a hash slot that only disowned ones go beyond, if any does. Several of them may be equal.
+func rivals(all []*Copy, hashSlot int) []*Copy {
 	best := slices.DeleteFunc(slices.Clone(all), func(c *Copy) bool {
-		return slices.ContainsFunc(all, func(other *Copy) bool { return other.contains(c, hashSlot) && !c.contains(other, hashSlot) })
+		return slices.ContainsFunc(all, func(other *Copy) bool {
+			return !other.Disowned && other.contains(c, hashSlot) && !c.contains(other, hashSlot)
+		})
 	})
 	if len(best) == 0 { // as only files that contradict each other can bring about
 		return all
@@ -50,15 +100,21 @@ func (p *Plan) judgeCopies(g *GroupPlan) {
 	var forkOf [keyspace.HashSlots]*Fork
 	for _, r := range g.lacks() {
 		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
-			best := rivals(p.known, hashSlot, r.Epoch)
+			all := slices.DeleteFunc(slices.Clone(p.known), func(c *Copy) bool { return !c.has(hashSlot, r.Epoch) })
+			best := rivals(all, hashSlot)
+			for _, c := range all {
+				c.outdone = c.outdone || !slices.Contains(best, c)
+			}
 			distinct := withoutEquals(best, hashSlot)
-			winner := p.chosenOf(best)
-			if winner == nil && len(distinct) > 1 {
+			winner := p.chosenOf(all, best)
+			if winner == nil && (len(distinct) > 1 || len(distinct) == 1 && distinct[0].Disowned) {
 				forkOf[hashSlot] = g.forkOf(distinct)
 				continue
 			}
-			for _, c := range best {
-				c.wins[hashSlot] = c.wins[hashSlot] || winner == nil || c.contains(winner, hashSlot)
+			for _, c := range all {
+				wins := winner == nil && slices.Contains(best, c) || winner != nil && c.equals(winner, hashSlot)
+				c.wins[hashSlot] = c.wins[hashSlot] || wins
+				c.overruled[hashSlot] = winner != nil && !c.wins[hashSlot]
 			}
 		}
 	}
@@ -69,16 +125,21 @@ func (p *Plan) judgeCopies(g *GroupPlan) {
 
 func withoutEquals(copies []*Copy, hashSlot int) (distinct []*Copy) {
 	for _, c := range copies {
-		if !slices.ContainsFunc(distinct, func(earlier *Copy) bool { return earlier.contains(c, hashSlot) }) {
+		if !slices.ContainsFunc(distinct, func(earlier *Copy) bool { return earlier.equals(c, hashSlot) }) {
 			distinct = append(distinct, c)
 		}
 	}
 	return distinct
 }
 
-// chosenOf returns the one that the operator has named first, or nil.
-func (p *Plan) chosenOf(copies []*Copy) *Copy {
-	for _, name := range p.Chosen {
+// chosenOf returns the one that the operator has named first, or nil. A name with [onlyForks] applies only to the best.
+func (p *Plan) chosenOf(all, best []*Copy) *Copy {
+	for _, choice := range p.Chosen {
+		copies := all
+		name, limited := strings.CutSuffix(choice, onlyForks)
+		if limited {
+			copies = best
+		}
 		if i := slices.IndexFunc(copies, func(c *Copy) bool { return c.Name() == name }); i >= 0 {
 			return copies[i]
 		}

@@ -25,7 +25,7 @@ type Evidence struct {
 	// Witnesses must verify each order, and Saved are the copies in the files that the operator has given.
 	Witnesses []*admin.Group
 	Saved     []Copy
-	// Chosen names the copies that the operator prefers where they have forked. See forks.go.
+	// Chosen names the copies that the operator prefers to all others. See forks.go.
 	Chosen []string
 }
 

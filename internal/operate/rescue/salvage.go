@@ -35,9 +35,13 @@ type Copy struct {
 	// Saved names the file that has it. If that is empty, the winner of Survey has it or, if that is nil too, the group's leader.
 	Saved  string
 	Survey *orders.Plan
+	// Disowned means that the records show that its last era was never the fleet's, as a trial's is not. A plan sets it.
+	Disowned bool
 
-	epochs keyspace.Map
-	wins   map[int]bool // the hash slots that should have this copy, or an equal one
+	epochs    keyspace.Map
+	wins      map[int]bool // the hash slots that should have this copy, or an equal one
+	overruled map[int]bool // those for which the operator has named another
+	outdone   bool         // for some hash slot, another goes beyond it
 }
 
 // A Salvage is the hash slots that a group takes from one copy.
@@ -73,6 +77,7 @@ func (p *Plan) listCopies() (all []*Copy) {
 	add := func(found Copy) {
 		first := keyspace.Even(c.FirstGroups) // see [session.Store.Claims]
 		found.epochs, found.wins = keyspace.Even(1).Replace(found.HashSlots), map[int]bool{}
+		found.Disowned, found.overruled = p.disowns(&found), map[int]bool{}
 		found.HashSlots = keyspace.Select(found.HashSlots, func(hashSlot int) bool {
 			return found.epochs.Epoch(hashSlot) > 0 || first.Owner(hashSlot) == found.Group
 		})
@@ -167,7 +172,7 @@ func (p *Plan) hasBetter(source, hashSlot int, epoch uint32) bool {
 	if best.Saved == "" && best.rank(hashSlot) > own.rank(hashSlot) { // the source gets that first
 		return false
 	}
-	return own == nil || !own.contains(best, hashSlot)
+	return own == nil || own.overruled[hashSlot] || !own.contains(best, hashSlot)
 }
 
 // inServiceAt returns the copies that a group's processes have.
@@ -243,7 +248,7 @@ func (p *Plan) mayHaveLater(g *GroupPlan, lacking []keyspace.Range, usable []*Co
 		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
 			taken, c := latest(usable, hashSlot, r.Epoch), latest(p.known, hashSlot, r.Epoch)
 			has := taken.rank(hashSlot)
-			if c != nil && (taken == nil || !taken.contains(c, hashSlot)) && (c.Contents == nil || c.Contents.Sessions[hashSlot] > 0) {
+			if c != nil && (taken == nil || taken.overruled[hashSlot] || !taken.contains(c, hashSlot)) && (c.Contents == nil || c.Contents.Sessions[hashSlot] > 0) {
 				found[c.Group] = true
 			}
 			for _, other := range unread {
