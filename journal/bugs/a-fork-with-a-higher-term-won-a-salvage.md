@@ -36,8 +36,12 @@ The cost is one needless question where the witnesses have gone back to before a
 
 **What remains.** Take a run in which the fleet is recovered on the best copy and saves writes, and one in which a trial does the same. They leave the same files.
 If a record is lost, it may be the only one that gave that era receipts. If a later era has noted, its base has replaced the earlier. So the records are alike too, and no plan can tell the runs apart.
-A plan could still ask about every such copy, but the question would then come with every true recovery, and carry no evidence. That is in `docs/limits.md`.
+A plan could still ask about every such copy, but the question would then come with every true recovery, and carry no evidence. That was first listed as a limit.
 A plan without files does not apply the rule, and `--side` chooses among the voters' logs as before. `salvage --data` reads no records, so a trial's disk still displaces the others in its file, which `recover` then disowns.
+
+**A second reader of that proof** (a model, by reading). **It does not hold as a limit.** The two runs do look alike: a recovery may do without the record that survives, and a later era's note replaces the base and clears the grants.
+But that shows only that no plan can tell, and the limit said that the trial must win *unasked*. In the true run the copy can win just as well by `--copy`, and no promise forbids the question, since an operator is confirming a plan already. Promise 5 prefers it to a guess.
+So asking is a fix, whose cost is one more command. The operator may know what the records do not. The limit also had no test, and the displacing in `salvage --data` is outside the proof. Both cases are now [a known issue](../../docs/known-issues.md#a-trials-log-can-win-a-salvage).
 
 The manual left out that between two latched logs a later epoch wins without proof (`TestAmongLatchedLogsALaterEpochWinsWithoutProof`). That is right unless voters run on a trial's disks, since the later owner has served.
 A fork of three with three `--copy` flags held (`TestTheFirstNamedOfThreeForksWins`), and so did one across a restore (`TestALogThatWasRestoredAndOneFromBeforeThatHaveForked`).
