@@ -27,71 +27,76 @@ import (
 // are in differential_cases_test.go. Errors agree if their first words do.
 func TestCommandsWorkAsInRedis(t *testing.T) {
 	t.Parallel()
+	for _, protocol := range []string{"2", "3"} {
+		t.Run("RESP"+protocol, func(t *testing.T) { compareWithRedis(t, protocol) })
+	}
+}
+
+func compareWithRedis(t *testing.T, protocol string) {
+	t.Parallel()
 	redisAddr := startRedis(t)
 	f := rigtest.New(t, rig.Options{})
 	voters := f.Boot()[0]
 
-	for _, protocol := range []string{"2", "3"} {
-		// A part is run again only if a change of leader explains its first difference.
-		run := func(name string, part func(dial func() *pair)) {
-			f.WithLeader(voters, func(leader *rig.Process) error {
-				var difference error
-				part(func() *pair {
-					p := &pair{dialRaw(t, leader.Addr()), dialRaw(t, redisAddr), &difference}
-					p.both([]string{"HELLO", protocol})
-					return p
-				})
-				if difference != nil {
-					return fmt.Errorf("RESP%s, %s: %w", protocol, name, difference)
-				}
-				return nil
+	// A part is run again only if a change of leader explains its first difference.
+	run := func(name string, part func(dial func() *pair)) {
+		f.WithLeader(voters, func(leader *rig.Process) error {
+			var difference error
+			part(func() *pair {
+				p := &pair{dialRaw(t, leader.Addr()), dialRaw(t, redisAddr), &difference}
+				p.both([]string{"HELLO", protocol})
+				return p
 			})
+			if difference != nil {
+				return fmt.Errorf("RESP%s, %s: %w", protocol, name, difference)
+			}
+			return nil
+		})
+	}
+	run("fixed", func(dial func() *pair) {
+		for _, script := range fixedCases {
+			p := dial()
+			p.empty()
+			p.agree(commandsOf(script)...)
 		}
-		run("fixed", func(dial func() *pair) {
-			for _, script := range fixedCases {
-				p := dial()
-				p.empty()
-				p.agree(commandsOf(script)...)
+	})
+	run("raw", func(dial func() *pair) {
+		for _, text := range rawCases {
+			if p := dial(); p.muster.exchange(text, 1)[0] != p.redis.exchange(text, 1)[0] {
+				p.differ(p.muster.refused, "the replies to %q differ", text)
 			}
-		})
-		run("raw", func(dial func() *pair) {
-			for _, text := range rawCases {
-				if p := dial(); p.muster.exchange(text, 1)[0] != p.redis.exchange(text, 1)[0] {
-					p.differ(p.muster.refused, "the replies to %q differ", text)
-				}
-			}
-		})
-		run("deliberate", func(dial func() *pair) {
-			for script, want := range deliberateDifferences {
-				p := dial()
-				p.empty()
-				muster, redis := p.both(commandsOf(script)...)
-				if last := len(muster) - 1; muster[last] != want || redis[last] == want {
-					p.differ(p.muster.refused, "%.80s: Muster says %.80s and Redis %.80s, but only Muster should say %s", script, muster[last], redis[last], want)
-				}
-			}
-		})
-		run("descriptions", func(dial func() *pair) { dial().agreeOnDescriptions() })
-		run("patterns", func(dial func() *pair) { dial().agreeOnPatterns(newGenerator(1)) })
-		for seed := range uint64(4) {
-			run(fmt.Sprint("seed", seed), func(dial func() *pair) {
-				p, g := dial(), newGenerator(seed)
-				p.empty()
-				for range 100 {
-					p.agree(g.commands(100)...)
-				}
-			})
-			run(fmt.Sprint("transactions", seed), func(dial func() *pair) {
-				p, other, g := dial(), dial(), newGenerator(seed)
-				p.empty()
-				for range 500 {
-					watch, meanwhile, rest := g.transaction()
-					p.agree(watch...)
-					other.agree(meanwhile...)
-					p.agree(rest...)
-				}
-			})
 		}
+	})
+	run("deliberate", func(dial func() *pair) {
+		for script, want := range deliberateDifferences {
+			p := dial()
+			p.empty()
+			muster, redis := p.both(commandsOf(script)...)
+			if last := len(muster) - 1; muster[last] != want || redis[last] == want {
+				p.differ(p.muster.refused, "%.80s: Muster says %.80s and Redis %.80s, but only Muster should say %s", script, muster[last], redis[last], want)
+			}
+		}
+	})
+	run("descriptions", func(dial func() *pair) { dial().agreeOnDescriptions() })
+	run("patterns", func(dial func() *pair) { dial().agreeOnPatterns(newGenerator(1)) })
+	for seed := range uint64(4) {
+		run(fmt.Sprint("seed", seed), func(dial func() *pair) {
+			p, g := dial(), newGenerator(seed)
+			p.empty()
+			for range 100 {
+				p.agree(g.commands(100)...)
+			}
+		})
+		run(fmt.Sprint("transactions", seed), func(dial func() *pair) {
+			p, other, g := dial(), dial(), newGenerator(seed)
+			p.empty()
+			for range 500 {
+				watch, meanwhile, rest := g.transaction()
+				p.agree(watch...)
+				other.agree(meanwhile...)
+				p.agree(rest...)
+			}
+		})
 	}
 }
 

@@ -20,14 +20,12 @@ import (
 const (
 	leastCores     = 3
 	leastMemoryGiB = 6
-	// Clusters run side by side only if each has this many cores.
-	ampleCores = 4
 )
 
 var (
 	// builds has the folders v1 and v2, each with a muster. The two differ only in their builds' names.
 	builds = os.Getenv("MUSTER_BUILDS")
-	room   = make(chan struct{}, max(1, min(runtime.NumCPU()/ampleCores, memoryGiB()/leastMemoryGiB)))
+	room   = make(chan struct{}, max(1, min(runtime.NumCPU()/leastCores, memoryGiB()/leastMemoryGiB)))
 	inside = builds != ""
 )
 
@@ -56,7 +54,7 @@ func onCluster(t *testing.T, body func(*site)) {
 		return
 	}
 	if err := checkMachine(); err != nil {
-		t.Skip("this machine cannot run a cluster: ", err) // in CI too, since nothing that it could install would help
+		require.Skip(t, fmt.Errorf("this machine cannot run a cluster: %w", err))
 	}
 	for _, program := range []string{"kubelet", "kube-apiserver", "kubectl", "etcd", "coredns", "containerd", "jq", "/usr/lib/cni/bridge"} {
 		if _, err := exec.LookPath(program); err != nil {
