@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/tier"
 	"example.com/muster/internal/protocol/message"
 )
 
@@ -102,10 +101,7 @@ func twoBallotsWithOneTerm(w *World) {
 
 // This is the random run with many more roll calls, in which nearly every message of a roll call also goes astray.
 func TestRandomRollCallsWithStrayMessages(t *testing.T) {
-	count := uint64(60)
-	if tier.Quick() {
-		count = 5
-	}
+	count := seedsByTier(2, 60)
 	printIfVerbose(play(t, count, func(w *World) {
 		m := newAdversary(w)
 		m.strays, m.reckless, w.ManualRollCall = 1, false, false

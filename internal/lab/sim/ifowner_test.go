@@ -3,15 +3,11 @@ package sim
 import (
 	"testing"
 
-	"example.com/muster/internal/lab/tier"
 	"example.com/muster/internal/store/session"
 )
 
 func TestRandomWithNamedOwners(t *testing.T) {
-	count := uint64(10)
-	if tier.Quick() {
-		count = 2
-	}
+	count := seedsByTier(2, 10)
 	printIfVerbose(play(t, count, func(w *World) {
 		w.clients.named = 0.5
 		Random(w)

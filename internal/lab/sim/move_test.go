@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/tier"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
@@ -15,10 +14,7 @@ import (
 )
 
 func TestRandomMoves(t *testing.T) {
-	count := uint64(60)
-	if tier.Quick() {
-		count = 6
-	}
+	count := seedsByTier(2, 60)
 	printIfVerbose(play(t, count, RandomMoves))
 }
 

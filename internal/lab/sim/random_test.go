@@ -41,10 +41,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestRandom(t *testing.T) {
-	count := uint64(200)
-	if tier.Quick() {
-		count = 20
-	}
+	count := seedsByTier(10, 200)
 	printIfVerbose(play(t, count, Random))
 }
 
@@ -54,11 +51,14 @@ func TestRandomWithWitnesses(t *testing.T) {
 
 func TestRandomRivals(t *testing.T) { printIfVerbose(play(t, seedsWithWitnesses(), RandomRivals)) }
 
-func seedsWithWitnesses() uint64 {
+func seedsWithWitnesses() uint64 { return seedsByTier(5, 100) }
+
+// seedsByTier chooses the length of a search. The quick tier must fit ten minutes on two cores, with all else.
+func seedsByTier(quick, full uint64) uint64 {
 	if tier.Quick() {
-		return 10
+		return quick
 	}
-	return 100
+	return full
 }
 
 func printIfVerbose(tally Tally) {
@@ -148,7 +148,7 @@ func TestADigestTellsRunsApartAndChangesNothing(t *testing.T) {
 		})
 		return string(sum.Sum(nil)), tally["run: steps"]
 	}
-	for seed := range uint64(3) {
+	for seed := range seedsByTier(1, 3) {
 		digest, steps := run(seed, 0)
 		if again, _ := run(seed, 0); again != digest {
 			t.Errorf("seed %d gives two digests", seed)
@@ -163,7 +163,7 @@ func TestADigestTellsRunsApartAndChangesNothing(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range seedsByTier(2, 8) {
 		traced := traceOf(seed, DataGroup, Random)
 		if traceOf(seed, DataGroup, Random) != traced {
 			t.Errorf("seed %d gives two traces", seed)

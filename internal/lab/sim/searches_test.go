@@ -2,15 +2,10 @@ package sim
 
 import (
 	"testing"
-
-	"example.com/muster/internal/lab/tier"
 )
 
 func playSearches(t *testing.T, script func(*World)) {
-	count := uint64(60)
-	if tier.Quick() {
-		count = 6
-	}
+	count := seedsByTier(2, 60)
 	tally := play(t, count, WithSearches(script))
 	if *seeds == "" && (tally["client: sessions found"] == 0 || tally["client: lookups swept"] == 0) {
 		t.Error("no search found anything, or no lookup was swept")

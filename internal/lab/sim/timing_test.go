@@ -22,7 +22,7 @@ func drawTiming(w *World, absurd float64) timers.Timing {
 // Timing may cost any amount of time, and never a promise. Every process has values of its own.
 // The group need make no progress meanwhile, and must recover once its processes have sensible ones.
 func TestThePromisesHoldWhateverTheTiming(t *testing.T) {
-	printIfVerbose(play(t, 8*scriptSeeds(), func(w *World) { anyTiming(w, func() { w.Be(LoneWitness) }) }))
+	printIfVerbose(play(t, seedsByTier(2, 24), func(w *World) { anyTiming(w, func() { w.Be(LoneWitness) }) }))
 }
 
 func TestThePromisesHoldWithWitnessesWhateverTheTiming(t *testing.T) {
