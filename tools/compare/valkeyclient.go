@@ -47,17 +47,25 @@ func (s valkeyStore) Open(config bench.ClientConfig) bench.Client {
 		link := &valkeyLink{batches: make(chan []command)}
 		c.links = append(c.links, link)
 		c.running.Go(func() {
+			defer link.close()
 			for batch := range link.batches {
 				primary := int(c.primary.Load())
 				if link.conns[primary] == nil {
 					link.conns[primary] = s.dial(config.Group*members + primary)
-					defer link.conns[primary].Close()
 				}
 				config.Deliver(c.exchange(context.Background(), link.conns[primary], batch))
 			}
 		})
 	}
 	return c
+}
+
+func (l *valkeyLink) close() {
+	for _, conn := range l.conns {
+		if conn != nil {
+			conn.Close()
+		}
+	}
 }
 
 func (c *valkeyClient) Room() bool { return c.queued < c.config.Pipeline }

@@ -87,12 +87,22 @@ func TestAParcelThatARepairHasOvertakenClosesNoGroup(t *testing.T) {
 // The model knows each real loss by a serial number, which no store sees. A group must be closed while its data has been
 // touched by a loss, unless it has been told of a repair that began after that loss. Every message may come late, or twice.
 func TestAGroupIsClosedUntilALaterRepairInAnyOrderOfNewsParcelsAndForgeries(t *testing.T) {
+	const seeds, each = 1500, 150
+	for first := uint64(0); first < seeds; first += each {
+		t.Run(fmt.Sprint("from seed ", first), func(t *testing.T) {
+			t.Parallel()
+			playLossesAndRepairs(t, first, first+each)
+		})
+	}
+}
+
+func playLossesAndRepairs(t *testing.T, firstSeed, endSeed uint64) {
 	type group struct {
 		*Store
 		touched    map[int]bool
 		repairedTo int
 	}
-	for seed := range uint64(1500) {
+	for seed := firstSeed; seed < endSeed; seed++ {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		groups := []*group{{New(), map[int]bool{}, 0}, {New(), map[int]bool{}, 0}, {New(), map[int]bool{}, 0}}
 		var story []string
