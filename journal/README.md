@@ -47,6 +47,7 @@ and for [each series of runs](runs).
 
 ## Finding what is wrong
 - [audit](audit.md): Auditing the promises from outside
+- [ci-lanes](ci-lanes.md): CI in two lanes
 - [ci-time](ci-time.md): Running CI's steps side by side
 - [ci-turns](ci-turns.md): CI gives each kind of work a turn
 - [crowded-tests](crowded-tests.md): Tests that a crowded machine broke

@@ -1,0 +1,62 @@
+# CI in two lanes
+<!-- topic: finding what is wrong -->
+
+CI took 1,546 to 1,578 s on 32 cores, with its steps [in turn](ci-turns.md). The aim was 900 s, with no test dropped, eased or retried. **It now takes 1176 s, so the aim is missed.**
+
+## Where the time goes
+
+The guess was that tests with voters mostly wait, so that more could run at once. That was wrong: they fill the cores. These processor times were taken on a crowded machine, which inflates them.
+
+| step | processor-seconds |
+|---|--:|
+| packages with voters, of which `test` and `cmd/muster` have 2,900 each, and `client` 1,300 | 9,400 |
+| Kubernetes, estimated from two of its eight clusters | 5,400 |
+| the simulator | 2,200 |
+| drills | 1,800 |
+| tests without voters, under the race detector | 1,350 |
+| the README's command, before its searches were shortened | 900 |
+
+A voter with little to do takes about 5% of a core, and a fleet has 15 to 25. So a fleet costs in proportion to how long it lives, and crowding makes it live longer.
+
+## The lanes
+
+Twenty cores run the lint and the tests without voters, and then the long packages and the drills, three at a time. Twelve run four Kubernetes clusters at a time, and then the short packages.
+The simulator has what both leave over. The tests of capacity and the hostile clients still come last, alone.
+
+| step, on an otherwise idle machine | from, s | to, s |
+|---|--:|--:|
+| lint, the README's command, the race detector | 2 | 233 |
+| Kubernetes | 2 | 629 |
+| short packages | 629 | 882 |
+| the simulator | 233 | 951 |
+| long packages and drills | 233 | 1,042 |
+| capacity, and hostile clients | 1,042 | 1176 |
+
+These changes came with it, and none was timed alone.
+
+- A package's tests run a second time, with the tag `full`, only if that tag changes them.
+- The comparison with Redis has a fleet for each protocol, and one model's 1,500 seeds run in ten parts. Each was the last to end in its step.
+- The quick tier's searches have fewer seeds. CI still runs them all, in the full tier.
+- A machine that cannot run a cluster now fails that step, where it skipped it.
+- [Commands wait for slow voters](bugs/commands-give-up-on-slow-voters.md).
+
+| option | verdict |
+|---|---|
+| The drills beside the two longest packages | Tried once, beside other work. All three took about 600 s, and the whole 1,381 s |
+| One pool of fleets for the whole machine | Not built. A test that is not parallel would queue behind all the others, and the cores are the limit anyway |
+| No lanes, and more packages at once | Not tried with Kubernetes, whose tests bound the gaps in service |
+
+## What crowding found
+
+- [A repair of aliases missed hash slots](bugs/a-repair-misses-hash-slots-that-move-while-it-looks.md), which was a wrong answer.
+- The manual's steps for `migrate` on Kubernetes once hung after `kubectl delete pod` had named every pod, and before `migrate` had printed anything. The likely cause is that it waited for a pod which its StatefulSet had made again. The steps now scale the sets to zero and back.
+
+## What is left to try
+
+- Make a quiet voter cheaper. That is most of the cost, and users gain too.
+- Begin the long packages when the README's command ends, and not the race detector. That is worth about 60 s.
+- Give the second lane's cores to the first once it has ended, for the last 160 s.
+
+## The README's command
+
+From empty caches on two cores it took 776 s, and 1,043 processor-seconds. Kubernetes clusters shared those cores for the second half, so that does not show whether it meets its ten minutes.
