@@ -1,7 +1,7 @@
 # CI in two lanes
 <!-- topic: finding what is wrong -->
 
-CI took 1,546 to 1,578 s on 32 cores, with its steps [in turn](ci-turns.md). The aim was 900 s, with no test dropped, eased or retried. **It now takes 1176 s, so the aim is missed.**
+CI took 1,546 to 1,578 s on 32 cores, with its steps [in turn](ci-turns.md). The aim was 900 s, with no test dropped, eased or retried. **It now takes about 1,180 s, so the aim is missed.**
 
 ## Where the time goes
 
@@ -30,7 +30,7 @@ The simulator has what both leave over. The tests of capacity and the hostile cl
 | short packages | 629 | 882 |
 | the simulator | 233 | 951 |
 | long packages and drills | 233 | 1,042 |
-| capacity, and hostile clients | 1,042 | 1176 |
+| capacity, and hostile clients | 1,042 | 1,176 |
 
 These changes came with it, and none was timed alone.
 
@@ -49,6 +49,8 @@ These changes came with it, and none was timed alone.
 ## What crowding found
 
 - [A repair of aliases missed hash slots](bugs/a-repair-misses-hash-slots-that-move-while-it-looks.md), which was a wrong answer.
+- A `migrate` that was killed between writing `fleet.toml` and sending it waited in vain when it was run again. It now sends the files while a voter lacks them (`TestAMigrationSendsTheFilesThatAnEarlierRunCouldNot`).
+- [The gate for laggards](bugs/a-restart-beside-laggards-stops-a-group.md) needlessly held up moves of hash slots.
 - The manual's steps for `migrate` on Kubernetes once hung after `kubectl delete pod` had named every pod, and before `migrate` had printed anything. The likely cause is that it waited for a pod which its StatefulSet had made again. The steps now scale the sets to zero and back.
 
 ## What is left to try

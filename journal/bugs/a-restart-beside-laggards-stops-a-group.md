@@ -8,7 +8,7 @@
 since a follower applies entries before its own disk has them.
 
 **Fix.** A voter is up to date if it stores what its group had committed when it was asked, within the time that `/readyz` allows. A look at a group marks the others as `behind`, which makes the group degraded.
-`status`, `restart`, `upgrade`, the rollout on Kubernetes, moves of voters and of hash slots, and `site return` all go by that mark. The guard has no credential to read a status with, so it asks `/readyz?up-to-date`.
+`status`, `restart`, `upgrade`, the rollout on Kubernetes, moves of voters and `site return` all go by that mark. The guard has no credential to read a status with, so it asks `/readyz?up-to-date`.
 
 | option | verdict |
 |---|---|
@@ -16,6 +16,7 @@ since a follower applies entries before its own disk has them.
 | The leader names its laggards | Rejected. The leaders of the last release would not, and an upgrade is the commonest restart |
 | `/readyz` for each voter in each look | Rejected. It costs five quorum rounds and receipts, and misses a slow disk |
 | Ask the leader again until its `lag` shows each voter past the first answer | Chosen |
+| Hold up moves of hash slots too | Tried, and taken back. They stop no voter, and `TestATargetsStolenKeysCannotHaveAParcelDropped` failed whenever its dead voter had missed an entry |
 | Make plain `/readyz` wait for the disk | Rejected. A pod with a slow disk would come and go in its service, though it answers correctly |
 
 On the same links `status` now says "degraded", `restart` waits, and the longest write took 0.1 s.

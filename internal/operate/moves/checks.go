@@ -87,11 +87,10 @@ func checkSource(g *admin.Group) error {
 
 var ErrNoRoom = errors.New("there is too little room")
 
-// checkTarget returns an error unless the group is healthy and has room for so many more bytes.
+// checkTarget returns an error unless all the group's voters serve, and have room for so many more bytes.
 func checkTarget(g *admin.Group, incoming int64) error {
-	if err := g.CheckUpToDate(); err != nil {
-		return err
-	} else if g.Health != admin.Healthy {
+	// A move stops no voter, so one that is behind does not matter.
+	if !g.Health.Serving() || g.Leader() == nil || g.CountSlots(admin.Process.Serves) < fleet.Slots {
 		return fmt.Errorf("group %d is %s, and must be healthy to be given hash slots", g.Number, g.Health)
 	}
 	for _, p := range g.Slots {

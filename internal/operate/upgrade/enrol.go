@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/operate/kube"
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/recovery"
@@ -130,6 +131,9 @@ func (u *Upgrade) awaitWitnesses(ctx context.Context) error {
 		for _, g := range u.look(ctx) {
 			for _, p := range g.Slots {
 				if p.Runs() && len(p.Status.WitnessLinks) == 0 {
+					if u.Config.Bundle() != nil { // an earlier run may have ended before it sent the change
+						bundles.NewExchange(u.Config, "").Spread(ctx)
+					}
 					return fmt.Errorf("the voter at %s has yet to read the fleet.toml that names them", p.Addr)
 				}
 			}
