@@ -99,6 +99,7 @@ var witnessMutants = []mutant{
 	{"a copy is set aside before it is taken", check{"salvage", "HOLDER_FIRST"}, "kept_or_given_up"},
 	{"a hash slot starts empty unasked", check{"salvage", "EMPTY_UNASKED"}, "kept_or_given_up"},
 	{"copies rank by their last entries", check{"forks", "BY_LAST_ENTRY"}, "the_winner_has_every_write"},
+	{"a copy wins unless the records disown it", check{"forks", "UNLESS_DISOWNED"}, "no_trial_wins_unasked"},
 	{"an era is known by its number", check{"forks", "ERAS_BY_NUMBER"}, "the_winner_has_every_write"},
 
 	{"two final notices excuse a split", check{"sharing", "NOTICES=2"}, "no_saved_write_is_lost"},

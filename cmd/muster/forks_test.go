@@ -21,6 +21,36 @@ func printed(out, subcommand string) (commands [][]string) {
 	return commands
 }
 
+// awaitChoices insists that a recover says some texts and offers no plan, and returns the flags of the commands that it offers instead.
+func (f *movingFleet) awaitChoices(flags []string, count int, texts ...string) [][]string {
+	var out string
+	f.Await("the plan shows the fork", func() error {
+		out, _ = f.Run("recover", flags...)
+		return rig.Says(out, append(texts, "Nothing has been changed")...)
+	})
+	choices := printed(out, "recover")
+	if len(choices) != count || rig.PlanIn(out) != "" {
+		f.t.Fatalf("it should offer %d choices and no plan:\n%s", count, out)
+	}
+	for i, args := range choices {
+		if at := slices.Index(args, "--dir"); at >= 0 { // which the rig gives
+			choices[i] = slices.Delete(args, at, at+2)
+		}
+	}
+	return choices
+}
+
+// salvageEach runs the commands that a salvage has printed, and returns the flags that give their folders to a recover of group 0.
+func (f *movingFleet) salvageEach(out string) []string {
+	flags := []string{"--group", "0"}
+	for _, args := range printed(out, "salvage") {
+		args[3] = filepath.Join(f.EmptyDir(), args[3])
+		f.MustRun("salvage", args...)
+		flags = append(flags, "--salvaged", args[3])
+	}
+	return flags
+}
+
 func TestTheCommandsThatAForkOffersKeepTheChosenCopy(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	disk := func() (copied string) {
@@ -46,12 +76,7 @@ func TestTheCommandsThatAForkOffersKeepTheChosenCopy(t *testing.T) {
 
 	out, _ := f.Run("salvage", "--data", first, "--data", second, "--to", filepath.Join(f.EmptyDir(), "both"))
 	wantText(t, out, "nothing was salvaged", "is known to contain the others")
-	flags := []string{"--group", "0"}
-	for _, args := range printed(out, "salvage") {
-		args[3] = filepath.Join(f.EmptyDir(), args[3])
-		f.MustRun("salvage", args...)
-		flags = append(flags, "--salvaged", args[3])
-	}
+	flags := f.salvageEach(out)
 
 	rollBack = f.snapshot(0)
 	f.AwaitSettled(0)
@@ -63,21 +88,31 @@ func TestTheCommandsThatAForkOffersKeepTheChosenCopy(t *testing.T) {
 	})
 
 	f.latchAndWait(0, len(f.voters[0]))
-	f.Await("the plan shows the fork", func() error {
-		out, _ = f.Run("recover", flags...)
-		return rig.Says(out, "Forked: each of these copies of hash slots 4096-8191", flags[3], flags[5], "Nothing has been changed")
-	})
-	choices := printed(out, "recover")
-	if len(choices) != 2 || rig.PlanIn(out) != "" {
-		t.Fatalf("it should offer two choices and no plan:\n%s", out)
-	}
-	for i, args := range choices {
-		if at := slices.Index(args, "--dir"); at >= 0 { // which the rig gives
-			choices[i] = slices.Delete(args, at, at+2)
-		}
+	choices := f.awaitChoices(flags, 2, "Forked: each of these copies of hash slots 4096-8191", flags[3], flags[5])
+	for i := range choices {
 		plan := f.MustRun("recover", choices[i]...)
 		wantText(t, plan, fmt.Sprintf("get %d sessions from the saved log of group 0", canariesIn(8191)-canariesIn(4095)), "in "+flags[3+2*i])
 	}
 	f.recoverKeepingCopies(choices[1]...)
+	f.expectLossOf()
+}
+
+func TestADiskOfALaterEraDisplacesNoOther(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{})
+	var disks []string
+	for range 2 { // the second goes on from all that the first has, as a trial of it would
+		f.AwaitCaughtUp(f.voters[0]...)
+		f.restart(func(p *rig.Process) {
+			if p.Slot == 0 {
+				disks = append(disks, "--data", f.Copy(p.Data))
+			}
+		}, 0)
+		f.awaitAll()
+	}
+	out, _ := f.Run("salvage", append(disks, "--to", filepath.Join(f.EmptyDir(), "both"))...)
+	wantText(t, out, "nothing was salvaged", "may be a trial's")
+	flags := f.salvageEach(out)
+	f.latchAndWait(0, len(f.voters[0]))
+	f.recoverKeepingCopies(f.awaitChoices(flags, 2, "may be from a trial", flags[3], flags[5])[0]...) // the records are of a third era
 	f.expectLossOf()
 }

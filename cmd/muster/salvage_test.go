@@ -136,7 +136,9 @@ func TestARollbackAcrossAShrinkKeepsTheRetiredGroupsSessionsAndAHealthyGroupsLat
 		}
 		return err
 	})
-	wantText(t, f.recoverKeepingCopies("--all", "--salvaged", saved, "--identity", key), "from the saved log of group 2")
+	// Group 2 began another era after its disks were copied.
+	named := f.awaitChoices([]string{"--all", "--salvaged", saved, "--identity", key}, 1, "Forked: the only copy", "may be from a trial")[0]
+	wantText(t, f.recoverKeepingCopies(named...), "from the saved log of group 2")
 	f.expectLossOf()
 	eachCanary(t, f.Fleet, func(ctx context.Context, s *client.Store[[]byte], key string) error {
 		session, err := s.Get(ctx, key)

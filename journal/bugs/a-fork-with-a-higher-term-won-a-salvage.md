@@ -41,7 +41,7 @@ A plan without files does not apply the rule, and `--side` chooses among the vot
 
 **A second reader of that proof** (a model, by reading). **It does not hold as a limit.** The two runs do look alike: a recovery may do without the record that survives, and a later era's note replaces the base and clears the grants.
 But that shows only that no plan can tell, and the limit said that the trial must win *unasked*. In the true run the copy can win just as well by `--copy`, and no promise forbids the question, since an operator is confirming a plan already. Promise 5 prefers it to a guess.
-So asking is a fix, whose cost is one more command. The operator may know what the records do not. The limit also had no test, and the displacing in `salvage --data` is outside the proof. Both cases are now [a known issue](../../docs/known-issues.md#a-trials-log-can-win-a-salvage).
+So asking is a fix, whose cost is one more command. The operator may know what the records do not. The limit also had no test, and the displacing in `salvage --data` is outside the proof. Both cases were then a known issue, until [the rule was turned round](#unproved-is-never-chosen-unasked).
 
 The manual left out that between two latched logs a later epoch wins without proof (`TestAmongLatchedLogsALaterEpochWinsWithoutProof`). That is right unless voters run on a trial's disks, since the later owner has served.
 A fork of three with three `--copy` flags held (`TestTheFirstNamedOfThreeForksWins`), and so did one across a restore (`TestALogThatWasRestoredAndOneFromBeforeThatHaveForked`).
@@ -49,3 +49,21 @@ By reading, a serving source's parcel has no arrivals in its descent, so an earl
 
 **Test.** The four scenarios of `internal/lab/sim/forks_test.go`, each with a mutant. `TestTheCommandsThatAForkOffersKeepTheChosenCopy` runs the printed commands on real processes, and checks both forms of "Not used".
 `spec/forks.pml` has the rule within one epoch.
+
+## Unproved is never chosen unasked
+
+**Reproduced.** `TestATrialThatNoRecordKnowsNeverWinsUnasked` failed on every seed with a record missing, and with a later era. Reading found two more of the kind, which `TestATrialsFileStandsForNoDisk` has:
+a trial's file let a group delete its own copy, and it stood for disks that had not been read, so that a hash slot started empty unasked.
+
+**Fix.** The plan asked whether the records disown an era, which had three exceptions. It now asks whether anything proves it. An era is proved if a record names it, or if it led to a log that serves or ends in a proved era.
+An unproved copy is a fork even alone, displaces only copies of its own era, and stands for no disk until it is named. `salvage --data` has no records, so there every disk is unproved, and disks of two eras need a folder each.
+
+| option | outcome |
+|---|---|
+| Only the records prove | On paper. Every restart of a whole group begins an era, so most true files would need a name |
+| An unproved copy displaces none | On paper. Three disks of one era would be three choices, though all or none are a trial's |
+| One file with a part for each era | On paper. A copy is named by its file and group, so that changes the format to save a command |
+| Ask in plans without files too | Not done. Such a plan has only the logs that the operator has started voters on, and recovers the groups on those |
+
+**Cost.** One more command for a true file whose group has lost all its records, or has since begun an era that no log at hand links to the file's. A retired group's snapshot from before its last restart is one. Three tests [now have that step](../changed-tests/an-unproved-copy-is-named.md).
+`TestADiskOfALaterEraDisplacesNoOther` runs the printed commands on real processes. `spec/forks.pml` has the rule, and fails with the earlier one. There are three more mutants.

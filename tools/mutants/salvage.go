@@ -28,7 +28,7 @@ var salvageMutants = []mutant{
 	{"salvage: a recovered source's parcel is always the best", "TestASavedLogGoesBeforeTheParcelOfASourceThatWasRecoveredOnLess", []edit{
 		{salvagePlan, "return own == nil || own.overruled[hashSlot] || !own.contains(best, hashSlot)", "return own == nil"},
 	}},
-	{"salvage: copies rank by their last entries", "TestOfTwoSavedLogsOnlyOneThatContainsTheOtherWinsUnasked", []edit{
+	{"salvage: copies rank by their last entries", "TestOfTwoSavedLogsOnlyOneThatContainsTheOtherDisplacesIt", []edit{
 		{forksPlan, "c.Descent.Contains(hashSlot, other.Descent.Log)", "c.Last.Compare(other.Last) >= 0"},
 	}},
 	{"salvage: a later epoch always wins", "TestALaterEpochWinsUnaskedOnlyIfItDescendsFromTheSavedLog", []edit{
@@ -38,7 +38,16 @@ var salvageMutants = []mutant{
 		{forksPlan, "winner != nil && c.equals(winner, hashSlot)", "winner != nil"},
 	}},
 	{"salvage: an era that no record knows wins unasked", "TestATrialThatNoRecordKnowsNeverWinsUnasked", []edit{
-		{forksPlan, "return g.Set.Noted && ", "return false && "},
+		{forksPlan, "c.Unproved = !serves && ", "c.Unproved = false && !serves && "},
+	}},
+	{"salvage: an unproved copy displaces one of an earlier era", "TestATrialThatNoRecordKnowsNeverWinsUnasked", []edit{
+		{forksPlan, "c.Descent.Log.Extends(", "c.Descent.Log.Continues("},
+	}},
+	{"salvage: a trial's file lets a group delete its copy", "TestATrialsFileStandsForNoDisk", []edit{
+		{salvagePlan, "c.standsFor(own, hashSlot)", "c.contains(own, hashSlot)"},
+	}},
+	{"salvage: a trial's file stands for disks that were not read", "TestATrialsFileStandsForNoDisk", []edit{
+		{salvagePlan, " && (!c.Unproved || p.isNamed(c))", ""},
 	}},
 	{"salvage: a named copy wins only its forks", "TestANamedCopyWinsOverOneThatContainsIt", []edit{
 		{forksPlan, "p.chosenOf(all, best)", "p.chosenOf(best, best)"},
@@ -47,7 +56,7 @@ var salvageMutants = []mutant{
 		{salvagePlan, "own.overruled[hashSlot] || ", ""},
 	}},
 	{"salvage: any saved log lets its group delete a copy", "TestASavedLogThatLacksWritesDoesNotLetItsGroupDeleteThem", []edit{
-		{salvagePlan, " && c.contains(own, hashSlot)", ""},
+		{salvagePlan, " && c.standsFor(own, hashSlot)", ""},
 	}},
 	{"salvage: empty disks make a move again", "TestNoMoveIsMadeAgainFromEmptyDisks", []edit{
 		{"operate/rescue/redo.go", " || !source.hasEntries()", ""},

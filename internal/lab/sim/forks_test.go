@@ -8,6 +8,17 @@ import (
 	"example.com/muster/internal/protocol/roster"
 )
 
+// vouchingFor insists that each part of a plan asks about one copy alone, and returns the plan once the operator has named it.
+func vouchingFor(f *Fleet, e rescue.Evidence, name string) *rescue.Plan {
+	forks := rescue.NewPlan(f.operator(), e, false).Forks()
+	f.Require("each part asks", len(forks) == len(e.Found))
+	for _, fork := range forks {
+		f.Require("it offers only that copy", len(fork.Copies) == 1 && fork.Copies[0].Name() == name && fork.Copies[0].Unproved)
+	}
+	e.Chosen = []string{name}
+	return rescue.NewPlan(f.operator(), e, false)
+}
+
 // choosing insists that a plan has one fork, of "ue" between two copies, and returns the plan once the operator has named one.
 func choosing(f *Fleet, e rescue.Evidence, name string) *rescue.Plan {
 	forks := rescue.NewPlan(f.operator(), e, false).Forks()
@@ -37,7 +48,7 @@ func latchOn(f *Fleet, w *World, disks [roster.Slots]*Directory) {
 	staysLatched(w)
 }
 
-func TestOfTwoSavedLogsOnlyOneThatContainsTheOtherWinsUnasked(t *testing.T) {
+func TestOfTwoSavedLogsOnlyOneThatContainsTheOtherDisplacesIt(t *testing.T) {
 	for _, rival := range []string{"an earlier log", "a trial"} {
 		t.Run(rival, func(t *testing.T) {
 			ownersScenario(t, 2, func(f *Fleet, _ func()) {
@@ -48,7 +59,7 @@ func TestOfTwoSavedLogsOnlyOneThatContainsTheOtherWinsUnasked(t *testing.T) {
 				latchOn(f, f.World, noDisks)
 				e := examineAll(f)
 				e.Saved = slices.Concat(older, better)
-				plan := rescue.NewPlan(f.operator(), e, false)
+				plan := vouchingFor(f, e, better[0].Name()) // the records have gone on to a later era
 				if rival == "a trial" {
 					e.Saved = slices.Concat(trial, older, better)
 					forks := rescue.NewPlan(f.operator(), e, false).Forks()

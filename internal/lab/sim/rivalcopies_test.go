@@ -84,26 +84,66 @@ func TestAmongLatchedLogsALaterEpochWinsWithoutProof(t *testing.T) {
 	})
 }
 
-// The simulator has no second set of witnesses, so the trial's file is made from the true one, with the era that a trial would add.
+// triedOut returns the file of a trial that began on a copy, and deleted everything.
+// The simulator has no second set of witnesses, so it is made from the true one, with the era that a trial would add.
+func triedOut(best rescue.Copy) rescue.Copy {
+	trial := best
+	trial.Saved, trial.Last = "trial", storage.EntryID{Term: best.Last.Term + 1000, Index: best.Last.Index + 10}
+	trial.Descent.Log = append(slices.Clone(best.Descent.Log),
+		keyspace.Span{Era: trial.Last.Term, Founding: [8]byte{1}, First: best.Last.Index + 1, Last: trial.Last.Index, LastTerm: trial.Last.Term})
+	return trial
+}
+
 func TestATrialThatNoRecordKnowsNeverWinsUnasked(t *testing.T) {
+	for _, records := range []string{"are whole", "lack one", "have a later era"} {
+		t.Run("the records "+records, func(t *testing.T) {
+			ownersScenario(t, 2, func(f *Fleet, _ func()) {
+				save(f.World, "{ue}later")
+				f.Run(second)
+				rollBackAcross(f, func() { moveTo(f, 1) })
+				best := f.Salvage(examineAll(f).Found[0])[0]
+				trial := triedOut(best)
+				latchOn(f, f.World, noDisks)
+				e := examineAll(f)
+				asked := e
+				switch records {
+				case "lack one":
+					asked = examineAll(f)
+					set := asked.Census.Groups[0].Set
+					set.Lost, set.Records = append(set.Lost, set.Records[0].Ref()), set.Records[1:]
+					asked.Found, asked.Others = asked.Found[1:], asked.Found[:1]
+				case "have a later era":
+					f.Recover(f.World)
+					f.Await("the source serves", f.allReady)
+					e = awaitRecoveryPlan(f.Groups[1]).Evidence
+					asked = e
+				}
+				for _, asked.Saved = range [][]rescue.Copy{{trial}, {best, trial}, {trial, best}} {
+					forks := rescue.NewPlan(f.operator(), asked, false).Forks()
+					f.Require("each group's part asks", len(forks) == len(asked.Found))
+					for _, fork := range forks {
+						f.Require("it offers every file", len(fork.Copies) == len(asked.Saved))
+					}
+				}
+				e.Saved, e.Chosen = asked.Saved, []string{best.Name()}
+				carryOut(f, rescue.NewPlan(f.operator(), e, false))
+				stillHas(f, 1, "{ue}later")
+			})
+		})
+	}
+}
+
+func TestATrialsFileStandsForNoDisk(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, _ func()) {
-		save(f.World, "{ue}later")
-		f.Run(second)
-		rollBackAcross(f, func() { moveTo(f, 1) })
-		best := f.Salvage(examineAll(f).Found[0])[0]
-		trial := best
-		trial.Saved, trial.Last = "trial", storage.EntryID{Term: best.Last.Term + 1000, Index: best.Last.Index + 10}
-		trial.Descent.Log = append(slices.Clone(best.Descent.Log),
-			keyspace.Span{Era: trial.Last.Term, Founding: [8]byte{1}, First: best.Last.Index + 1, Last: trial.Last.Index, LastTerm: trial.Last.Term})
-		latchOn(f, f.World, noDisks)
-		e := examineAll(f)
-		for _, e.Saved = range [][]rescue.Copy{{trial}, {best, trial}, {trial, best}} {
-			forks := rescue.NewPlan(f.operator(), e, false).Forks()
-			f.Require("each group's part offers every file", len(forks) == 2 && len(forks[0].Copies) == len(e.Saved) && len(forks[1].Copies) == len(e.Saved))
-		}
-		e.Chosen = []string{best.Name()}
-		carryOut(f, rescue.NewPlan(f.operator(), e, false)) // the trial's file is empty
-		stillHas(f, 1, "{ue}later")
+		rollBackAcross(f, func() { moveTo(f, 1); bar(f) })
+		holder, owner := awaitRecoveryPlan(f.Groups[0]).Evidence, awaitRecoveryPlan(f.Groups[1]).Evidence
+		trial := triedOut(f.Salvage(holder.Found...)[0])
+		holder.Saved = []rescue.Copy{trial}
+		f.Require("the holder's plan names the owner", slices.Equal(rescue.NewPlan(f.operator(), holder, false).Groups[0].NeededBy, []int{1}))
+		trial.HashSlots = nil // as if it had moved them all
+		owner.Saved = []rescue.Copy{trial}
+		f.Require("the owner's plan names the holder", slices.Equal(rescue.NewPlan(f.operator(), owner, false).Groups[0].Forgone, []int{0}))
+		recoverAllLosingNoHashSlot(f)
 	})
 }
 

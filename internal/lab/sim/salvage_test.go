@@ -259,9 +259,12 @@ func TestASavedLogGoesBeforeTheParcelOfASourceThatWasRecoveredOnLess(t *testing.
 				f.Await("the source serves", f.allReady)
 				e := awaitRecoveryPlan(f.Groups[1]).Evidence
 				e.Saved = saved
-				if disks == "older" { // which has gone on without the saved log's last writes
+				switch disks {
+				case "older": // which has gone on without the saved log's last writes
 					carryOut(f, choosing(f, e, saved[0].Name()))
-				} else {
+				case "empty": // so nothing knows the saved log's era any more
+					carryOut(f, vouchingFor(f, e, saved[0].Name()))
+				default:
 					carryOut(f, rescue.NewPlan(f.operator(), e, false))
 				}
 				stillHas(f, 1, "{ue}later")

@@ -59,7 +59,7 @@ func Salvage(ctx context.Context, c *admin.Client, o BackupOptions) (*backup.Bac
 	})
 }
 
-// SalvageDisks saves, for each group in some data directories, the log that contains its others. It needs no fleet, and writes nothing to those.
+// SalvageDisks saves, for each group in some data directories, the longest log, if all are of one era. It needs no fleet, and writes nothing to those.
 // It says what it has left unread.
 func SalvageDisks(ctx context.Context, p admin.Printer, paths []string, o BackupOptions) (*backup.Backup, error) {
 	var logs []storedLog
@@ -85,7 +85,7 @@ func SalvageDisks(ctx context.Context, p admin.Printer, paths []string, o Backup
 			state.WholeLog()
 			if i == 0 || logs[i-1].Group != l.Group {
 				latest, err = state.Lineage(l.Group), addLog(ctx, w, l.Group, state)
-			} else if !latest.Continues(state.Lineage(l.Group)) {
+			} else if !latest.Extends(state.Lineage(l.Group)) {
 				err = errForked(logs, l.Group)
 			}
 			if err != nil {
@@ -96,13 +96,13 @@ func SalvageDisks(ctx context.Context, p admin.Printer, paths []string, o Backup
 	})
 }
 
-// errForked leaves the choice to a recover, which shows what each copy has.
+// errForked leaves the choice to a recover, which reads the records, and shows what each copy has.
 func errForked(logs []storedLog, group int) error {
 	var commands string
 	for i, l := range logs {
 		commands += fmt.Sprintf("\n  muster salvage --data %s --to FOLDER-%d", admin.ShellWord(l.path), i+1)
 	}
-	return fmt.Errorf("no log of group %d on those disks is known to contain the others, as if one were from a trial. "+
+	return fmt.Errorf("no log of group %d on those disks is known to contain the others within one era, and a later era may be a trial's. "+
 		"Save each by itself, and give all the folders to `muster recover`:%s", group, commands)
 }
 

@@ -191,14 +191,18 @@ func printForks(p admin.Printer, forks []*rescue.Fork) {
 		for _, r := range f.HashSlots {
 			ranges = append(ranges, fmt.Sprintf("%d-%d", r.First, r.Last))
 		}
-		p.Printf("  %s each of these copies of hash slots %s may have writes that the others lack.\n", p.Alarm("Forked:"), strings.Join(ranges, ","))
+		doubt := "each of these copies of hash slots %s may have writes that the others lack"
+		if len(f.Copies) == 1 {
+			doubt = "the only copy of hash slots %s may not be the one that clients wrote to"
+		}
+		p.Printf("  %s "+doubt+".\n", p.Alarm("Forked:"), strings.Join(ranges, ","))
 		for _, c := range f.Copies {
 			p.Printf("    %s is %s", c.Name(), describeCopy(c))
 			if c.Contents != nil {
 				p.Printf(", with %s there", admin.Count(c.Contents.SessionsIn(f.HashSlots...), "session"))
 			}
-			if c.Disowned {
-				p.Printf(". The records do not know its last era, so it may be from a trial")
+			if c.Unproved {
+				p.Printf(". No record shows that its last era was this fleet's, so it may be from a trial")
 			}
 			p.Printf(".%s\n", describeEras(c.Descent.Log))
 		}

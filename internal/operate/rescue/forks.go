@@ -13,7 +13,7 @@ import (
 
 // A later epoch, term or index does not make a copy better. A trial of some snapshots, or a recovery on older disks, goes on
 // from an earlier state, and soon has higher numbers than the log that clients wrote to. So a copy wins unasked only if it
-// provably contains every other, and the records do not disown it. Otherwise the operator chooses. spec/forks.pml models containment.
+// provably contains every other, and its last era is proved to have been the fleet's. Otherwise the operator chooses. spec/forks.pml models containment.
 
 // ErrForked means that a plan is waiting for that choice.
 var ErrForked = errors.New("some hash slots have no copy that is known to be the right one")
@@ -53,20 +53,46 @@ func (p *Plan) CheckChosen() error {
 	return nil
 }
 
-// disowns reports whether a group's records would know a copy's last era if that had been the fleet's, and do not.
-// It leaves a plan without files alone, since the operator chooses among the voters' own logs by [Finding.Side].
-func (p *Plan) disowns(c *Copy) bool {
-	if len(p.Saved) == 0 || len(c.Descent.Log) == 0 || c.Group >= len(p.Census.Groups) {
-		return false
+// markUnproved finds the copies whose last era may be a trial's. An era was the fleet's if a record names it, or if it
+// led to a log that serves or that ends in such an era. Whatever else a copy shows, a trial could have made too.
+// It leaves a plan without files alone, since to confirm that plan is to choose the logs that the voters run on.
+func (p *Plan) markUnproved(all []*Copy) {
+	if len(p.Saved) == 0 {
+		return
 	}
-	g, end := p.Census.Groups[c.Group], c.Descent.Log[len(c.Descent.Log)-1]
-	era := witness.Founding{Era: end.Era, ID: end.Founding}
-	for _, r := range g.Records() {
-		if era.Era < r.Base.Founding.Era || era == r.Base.Founding || era == r.Owner || slices.Contains(r.Granted, era) {
-			return false
+	var proved keyspace.Lineage
+	for _, g := range p.Census.Groups {
+		for _, r := range g.Records() {
+			for _, era := range append([]witness.Founding{r.Base.Founding, r.Owner}, r.Granted...) {
+				proved = append(proved, keyspace.Span{Group: g.Number, Era: era.Era, Founding: era.ID})
+			}
 		}
 	}
-	return g.Set.Noted && (g.Set.Whole() || g.Closed)
+	for _, g := range p.Fleet {
+		proved = append(proved, servingLog(g)...)
+	}
+	for _, c := range all {
+		if proved.HasLastEraOf(c.Descent.Log) {
+			proved = append(proved, c.Descent.Log...)
+			for _, a := range c.Descent.Arrivals {
+				proved = append(proved, a.Before...)
+			}
+		}
+	}
+	for _, c := range all {
+		serves := c.Saved == "" && c.Survey == nil
+		c.Unproved = !serves && !proved.HasLastEraOf(c.Descent.Log)
+	}
+}
+
+// isNamed reports whether the operator has chosen a copy, if only for its forks.
+func (p *Plan) isNamed(c *Copy) bool {
+	return slices.Contains(p.Chosen, c.Name()) || slices.Contains(p.Chosen, c.Name()+onlyForks)
+}
+
+// standsFor reports whether a copy of a hash slot makes another needless. An unproved one does so only within its era.
+func (c *Copy) standsFor(other *Copy, hashSlot int) bool {
+	return c.contains(other, hashSlot) && (!c.Unproved || c.Descent.Log.Extends(other.Descent.Log))
 }
 
 // equals reports whether two copies have the same writes to a hash slot.
@@ -82,11 +108,11 @@ func (c *Copy) contains(other *Copy, hashSlot int) bool {
 	return c == other || order > 0 && inService || order >= 0 && c.Descent.Contains(hashSlot, other.Descent.Log)
 }
 
-// rivals returns the copies of a hash slot that only disowned ones go beyond, if any does. Several of them may be equal.
+// rivals returns the copies of a hash slot that no better one stands for. Several of them may be equal.
 func rivals(all []*Copy, hashSlot int) []*Copy {
 	best := slices.DeleteFunc(slices.Clone(all), func(c *Copy) bool {
 		return slices.ContainsFunc(all, func(other *Copy) bool {
-			return !other.Disowned && other.contains(c, hashSlot) && !c.contains(other, hashSlot)
+			return other.standsFor(c, hashSlot) && !c.contains(other, hashSlot)
 		})
 	})
 	if len(best) == 0 { // as only files that contradict each other can bring about
@@ -107,7 +133,7 @@ func (p *Plan) judgeCopies(g *GroupPlan) {
 			}
 			distinct := withoutEquals(best, hashSlot)
 			winner := p.chosenOf(all, best)
-			if winner == nil && (len(distinct) > 1 || len(distinct) == 1 && distinct[0].Disowned) {
+			if winner == nil && (len(distinct) > 1 || len(distinct) == 1 && distinct[0].Unproved) {
 				forkOf[hashSlot] = g.forkOf(distinct)
 				continue
 			}

@@ -35,8 +35,8 @@ type Copy struct {
 	// Saved names the file that has it. If that is empty, the winner of Survey has it or, if that is nil too, the group's leader.
 	Saved  string
 	Survey *orders.Plan
-	// Disowned means that the records show that its last era was never the fleet's, as a trial's is not. A plan sets it.
-	Disowned bool
+	// Unproved means that nothing shows its last era to have been the fleet's, and not a trial's. A plan sets it.
+	Unproved bool
 
 	epochs    keyspace.Map
 	wins      map[int]bool // the hash slots that should have this copy, or an equal one
@@ -77,7 +77,7 @@ func (p *Plan) listCopies() (all []*Copy) {
 	add := func(found Copy) {
 		first := keyspace.Even(c.FirstGroups) // see [session.Store.Claims]
 		found.epochs, found.wins = keyspace.Even(1).Replace(found.HashSlots), map[int]bool{}
-		found.Disowned, found.overruled = p.disowns(&found), map[int]bool{}
+		found.overruled = map[int]bool{}
 		found.HashSlots = keyspace.Select(found.HashSlots, func(hashSlot int) bool {
 			return found.epochs.Epoch(hashSlot) > 0 || first.Owner(hashSlot) == found.Group
 		})
@@ -98,16 +98,25 @@ func (p *Plan) listCopies() (all []*Copy) {
 		f := p.findingOf(g.Number)
 		if o := c.Of(g.Number); o != nil && len(o.Frozen) > 0 && (g.Health.Serving() || f.isSound()) {
 			parcels := Copy{Group: g.Number, HashSlots: keyspace.Select(o.Claims(), o.IsFrozen)}
+			parcels.Descent.Log = servingLog(g)
 			if !g.Health.Serving() {
 				parcels.Survey, parcels.Descent.Log = f.Survey, f.Survey.Lineage
-			} else if leader := g.Leader(); leader != nil {
-				parcels.Descent.Log = history.Lineage(leader.Status.Roster, g.Number, storage.EntryID{Term: math.MaxUint64, Index: math.MaxUint64})
 			}
 			add(parcels)
 			all = slices.Insert(all[:len(all)-1], 0, all[len(all)-1])
 		}
 	}
+	p.markUnproved(all)
 	return all
+}
+
+// servingLog returns the eras of a group that serves, of which the last has no end, or else nil.
+func servingLog(g *admin.Group) keyspace.Lineage {
+	leader := g.Leader()
+	if leader == nil || !g.Health.Serving() {
+		return nil
+	}
+	return history.Lineage(leader.Status.Roster, g.Number, storage.EntryID{Term: math.MaxUint64, Index: math.MaxUint64})
 }
 
 // justRecovered returns the era by whose founding a group has lost writes in this outage, or zero. Its aliases show that, since they wait for every group to serve.
@@ -266,7 +275,9 @@ func (p *Plan) mayHaveLater(g *GroupPlan, lacking []keyspace.Range, usable []*Co
 func (p *Plan) mayHideCopies(g *owners.Group) bool {
 	f := p.findingOf(g.Number)
 	isSavedBefore := func(era uint64) bool {
-		return slices.ContainsFunc(p.Saved, func(c Copy) bool { return c.Group == g.Number && c.Last.Term < era })
+		return slices.ContainsFunc(p.known, func(c *Copy) bool {
+			return c.Saved != "" && c.Group == g.Number && c.Last.Term < era && (!c.Unproved || p.isNamed(c))
+		})
 	}
 	switch {
 	case f.isSound(), p.hasRead(g.Number):
@@ -287,7 +298,7 @@ func (p *Plan) neededBy(g *GroupPlan) (groups []int) {
 	unsaved := keyspace.Select(g.Deleted, func(hashSlot int) bool {
 		own := latest(logs, hashSlot, math.MaxUint32)
 		return g.Log.Sessions[hashSlot] > 0 && !slices.ContainsFunc(p.known, func(c *Copy) bool {
-			return own != nil && c != own && c.has(hashSlot, math.MaxUint32) && c.contains(own, hashSlot)
+			return own != nil && c != own && c.has(hashSlot, math.MaxUint32) && c.standsFor(own, hashSlot)
 		})
 	})
 	for i := 0; len(unsaved) > 0 && i < len(p.Fleet); i++ {

@@ -16,18 +16,30 @@ type Arrival struct {
 	Before    Lineage `json:"before"`
 }
 
-// Continues reports whether a lineage provably passes through the last entry of a log. Two trials of one disk can
+// isLastEraOf reports whether a span is provably of the era in which a log ends. Two trials of one disk can
 // have the same eras, terms and indexes, so a founding without an ID proves nothing.
+func (s Span) isLastEraOf(log Lineage) bool {
+	return len(log) > 0 && s.Founding != [8]byte{} && s.Founding == log[len(log)-1].Founding && s.sameEra(log[len(log)-1])
+}
+
+// HasLastEraOf reports whether a lineage provably has the era in which a log ends, though perhaps not all of it.
+func (l Lineage) HasLastEraOf(log Lineage) bool {
+	return slices.ContainsFunc(l, func(s Span) bool { return s.isLastEraOf(log) })
+}
+
+// Continues reports whether a lineage provably passes through the last entry of a log.
 func (l Lineage) Continues(log Lineage) bool {
-	if len(log) == 0 {
-		return false
-	}
-	end := log[len(log)-1]
-	return end.Founding != [8]byte{} && slices.ContainsFunc(l, func(s Span) bool {
-		// Within an era, a later term has every entry that an earlier one committed.
-		return s.sameEra(end) && s.Founding == end.Founding && (s.LastTerm > end.LastTerm || s.LastTerm == end.LastTerm && s.Last >= end.Last)
+	return slices.ContainsFunc(l, func(s Span) bool {
+		if !s.isLastEraOf(log) {
+			return false
+		}
+		end := log[len(log)-1] // within an era, a later term has every entry that an earlier one committed
+		return s.LastTerm > end.LastTerm || s.LastTerm == end.LastTerm && s.Last >= end.Last
 	})
 }
+
+// Extends reports whether a lineage continues a log, and has begun no era since, as a trial would have.
+func (l Lineage) Extends(log Lineage) bool { return l[max(0, len(l)-1):].Continues(log) }
 
 // Contains reports whether a copy of a hash slot provably has every committed write that another log had for it.
 func (d Descent) Contains(hashSlot int, log Lineage) bool {
