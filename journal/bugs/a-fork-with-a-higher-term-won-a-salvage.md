@@ -63,7 +63,7 @@ An unproved copy is a fork even alone, displaces only copies of its own era, and
 | Only the records prove | On paper. Every restart of a whole group begins an era, so most true files would need a name |
 | An unproved copy displaces none | On paper. Three disks of one era would be three choices, though all or none are a trial's |
 | One file with a part for each era | On paper. A copy is named by its file and group, so that changes the format to save a command |
-| Ask in plans without files too | Not done. Such a plan has only the logs that the operator has started voters on, and recovers the groups on those |
+| Never ask in a plan without files | That was the first version. A second reader (a model) saw that such a plan also takes from latched groups outside it, whose logs nobody confirms: `TestATrialsLogInAGroupOutsideThePlanNeverWinsUnasked`. Only the logs on which it recovers its own groups are now exempt |
 
 **Cost.** One more command for a true file whose group has lost all its records, or has since begun an era that no log at hand links to the file's. A retired group's snapshot from before its last restart is one. Three tests [now have that step](../changed-tests/an-unproved-copy-is-named.md).
-`TestADiskOfALaterEraDisplacesNoOther` runs the printed commands on real processes. `spec/forks.pml` has the rule, and fails with the earlier one. There are three more mutants.
+`TestADiskOfALaterEraDisplacesNoOther` runs the printed commands on real processes. `spec/forks.pml` has the rule, and fails with the earlier one. There are four more mutants.

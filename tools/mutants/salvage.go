@@ -43,6 +43,9 @@ var salvageMutants = []mutant{
 	{"salvage: an unproved copy displaces one of an earlier era", "TestATrialThatNoRecordKnowsNeverWinsUnasked", []edit{
 		{forksPlan, "c.Descent.Log.Extends(", "c.Descent.Log.Continues("},
 	}},
+	{"salvage: a log outside the plan needs no proof", "TestATrialsLogInAGroupOutsideThePlanNeverWinsUnasked", []edit{
+		{forksPlan, " && p.partOf(c.Group) != nil", ""},
+	}},
 	{"salvage: a trial's file lets a group delete its copy", "TestATrialsFileStandsForNoDisk", []edit{
 		{salvagePlan, "c.standsFor(own, hashSlot)", "c.contains(own, hashSlot)"},
 	}},

@@ -173,3 +173,17 @@ func TestANamedCopyWinsOverOneThatContainsIt(t *testing.T) {
 		f.Require("the other copy's write is gone", answerOf(f, 1, get("{ue}later")).Status == session.NotFound)
 	})
 }
+
+func TestATrialsLogInAGroupOutsideThePlanNeverWinsUnasked(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAcross(f, func() { moveTo(f, 1); bar(f) })
+		e := examineAll(f)
+		e.Found, e.Others = e.Found[1:], e.Found[:1]
+		f.Require("the true log needs no name", len(rescue.NewPlan(f.operator(), e, false).Forks()) == 0)
+		survey := e.Others[0].Survey
+		survey.Lineage = triedOut(rescue.Copy{Descent: keyspace.Descent{Log: survey.Lineage}}).Descent.Log
+		carryOut(f, vouchingFor(f, e, "g0-voters"))
+		stillHas(f, 1, "ue")
+		f.Recover(f.World)
+	})
+}

@@ -55,9 +55,9 @@ func (p *Plan) CheckChosen() error {
 
 // markUnproved finds the copies whose last era may be a trial's. An era was the fleet's if a record names it, or if it
 // led to a log that serves or that ends in such an era. Whatever else a copy shows, a trial could have made too.
-// It leaves a plan without files alone, since to confirm that plan is to choose the logs that the voters run on.
-func (p *Plan) markUnproved(all []*Copy) {
-	if len(p.Saved) == 0 {
+// To confirm a plan without files is to choose the logs from which it recovers its own groups, so those need no proof.
+func (p *Plan) markUnproved() {
+	if len(p.known) == 0 {
 		return
 	}
 	var proved keyspace.Lineage
@@ -71,7 +71,7 @@ func (p *Plan) markUnproved(all []*Copy) {
 	for _, g := range p.Fleet {
 		proved = append(proved, servingLog(g)...)
 	}
-	for _, c := range all {
+	for _, c := range p.known {
 		if proved.HasLastEraOf(c.Descent.Log) {
 			proved = append(proved, c.Descent.Log...)
 			for _, a := range c.Descent.Arrivals {
@@ -79,9 +79,10 @@ func (p *Plan) markUnproved(all []*Copy) {
 			}
 		}
 	}
-	for _, c := range all {
+	for _, c := range p.known {
 		serves := c.Saved == "" && c.Survey == nil
-		c.Unproved = !serves && !proved.HasLastEraOf(c.Descent.Log)
+		isConfirmed := len(p.Saved) == 0 && p.partOf(c.Group) != nil
+		c.Unproved = !serves && !isConfirmed && !proved.HasLastEraOf(c.Descent.Log)
 	}
 }
 

@@ -27,6 +27,7 @@ func (p *Plan) redoMoves() {
 	for _, g := range p.Feasible() {
 		g.Obstacle = p.checkSources(g)
 	}
+	p.markUnproved()
 	for _, g := range p.Feasible() {
 		p.judgeCopies(g)
 		p.sendAgain(g)

@@ -106,7 +106,6 @@ func (p *Plan) listCopies() (all []*Copy) {
 			all = slices.Insert(all[:len(all)-1], 0, all[len(all)-1])
 		}
 	}
-	p.markUnproved(all)
 	return all
 }
 
