@@ -35,8 +35,8 @@ func (c *userRetireCmd) Run(ctx context.Context, parent *userCmd, f *fleet.Confi
 	if err := checkReadRetired(ctx, f); err != nil {
 		return err
 	}
-	if err := parent.change(ctx, "retire", "Every present credential is retired. Each works until it is rotated.", credential{}, func(list *users.List) error {
-		list.Retire(list.Credentials()...)
+	if err := parent.change(ctx, "retire", "Every credential that old snapshots may know is retired. Each works until it is rotated.", credential{}, func(list *users.List) error {
+		list.BeginRetiring()
 		return nil
 	}); err != nil {
 		return err

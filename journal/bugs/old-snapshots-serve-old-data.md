@@ -50,3 +50,34 @@ Test: `TestARestoredHostThatCatchesUpByStepsServesNoNewCredential`.
 
 **The same rule cut healthy groups off during a parting,** since the files change before the witnesses move. It now applies only once there is a later credential, which is all that it protects. Test: `TestAPartingThatIsHeldUpStopsNoGroup`.
 If a credential is made while a parting is held up, the groups still do without that witness until it has moved: to a voter, that is just how a restore looks.
+
+## One invariant
+
+Two more cases came from reading, and tests on folders reproduced both. A voter ruled out only the hosts that had data voters *now*, so three emptied hosts passed. And a second `user retire` left no later credential, which turned every rule off.
+Each patch had asked the present `fleet.toml` about the past. So the rule was written down, and every command checked against it:
+
+**A credential is either retired, or every `users.json` that has had it was guarded.** A guarded file has retired credentials, so no earlier release reads it. If the witnesses are apart it also names their hosts, and a voter that has it believes no witness with a majority elsewhere.
+Every answer waits for a receipt, and a relayed read needs a leader with the credential. So whoever serves a later credential has a witness on hosts that must never be restored.
+
+| change | why the invariant holds | test, seen to fail before |
+|---|---|---|
+| `user add`, any `rotate ... begin`, an edited password | the credential and the guard are in one file | |
+| `rotate ... finish` or `cancel`, `user remove` | they make no credential. The hosts stay in the file, so the next one is guarded | |
+| `migrate`, a parting, `witness_hosts` set afterwards | the guard grows, so all that a parent had is retired | `TestTheWitnessesHostsAreUnlistedOnlyWithConsent` |
+| `user retire` | it only begins the guard | `TestRetiringAgainExposesNoCredential` |
+| data voters move | the guard names the hosts to believe, and not those to doubt | `TestAWitnessOnEmptiedHostsIsNotBelieved` |
+| a merge | **did not hold:** a user that was added beside another operator's `user retire` passed for later. It is now retired | `TestAMergeRetiresWhatWasMadeWithoutTheList` |
+| `user set` | **did not hold:** a monitor was not retired, though it may once have reached keys. Now it is, and must rotate if it is promoted | `TestAPromotedMonitorMustBeRotated` |
+| `witness_hosts` is dropped | **did not hold.** It is refused, unless sharing is accepted or `status` fails for it | `TestTheWitnessesHostsAreUnlistedOnlyWithConsent` |
+| an emptied host is added `--for-witnesses` | **did not hold.** It must first be removed, which revokes its snapshots' certificates | `TestAnEmptiedHostIsKeptForTheWitnessesOnlyWithANewKey` |
+
+| option | result |
+|---|---|
+| list the hosts that were left | `user retire` cannot know them, after an earlier release's parting |
+| read the hosts to believe from `fleet.toml` | a voter keeps its last layout if the files do not suit it, and two files can be out of step |
+| number the retirements | a second one would still ask for a rotation that protects nothing |
+| **the hosts in `users.json`** | chosen. The voter no longer rereads its layout for this, or judges again when that changes |
+
+**Cost.** Setting `witness_hosts` on a fleet whose witnesses were always apart asks for one rotation. A guarded fleet does without a witness that has three voters on unlisted hosts, as does a voter whose files are too old to list them.
+
+**What remains** is the limit: a witness's own hosts are restored, the fleet shares again, or an operator sets a password that it had dropped before the parting, which no file remembers.

@@ -34,5 +34,5 @@ Another model read `7786d192` and `ff8897b2`. **The rule for witnesses was wrong
 | `muster user retire`, by reading | sound the first time. Run again after the rotation, it lets restored hosts learn the present credentials, and `status` fails until those are rotated too |
 | the retry of `rotate password begin` | it hides no bug. By reading, a host writes its bundle before its users, so `status` can pass just before the step's own check does. The step then changes nothing, and says to wait. But the helper retried any error, and [now retries only that one](../changed-tests/a-witness-that-has-yet-to-leave.md) |
 
-**Leads, not tried.** The rule knows the groups' hosts from the present `fleet.toml`, so it misses a restored witness of which three hosts have since lost all their voters, and have not been removed.
+**Leads, not tried.** The rule knows the groups' hosts from the present `fleet.toml`, so it misses a restored witness of which three hosts have since lost all their voters, and have not been removed. That and the second `user retire` have since been [reproduced and mended](../bugs/old-snapshots-serve-old-data.md#one-invariant).
 And a merge that also parts the witnesses, and brings a new password, would lock hosts out until they join again.

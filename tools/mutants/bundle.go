@@ -33,13 +33,22 @@ var bundleMutants = []mutant{
 		{"config/fleet/oldsnapshots.go", "append([]bundle.Files{d.before}, d.merged...)", "[]bundle.Files{d.before}"},
 	}},
 	{"snapshots: a witness that was left behind gives receipts", inFleet + "TestAWitnessOnTheHostsThatItHasLeftIsNotBelieved", []edit{
-		{"config/fleet/oldsnapshots.go", "len(shared) < roster.Quorum", "true"},
+		{"config/fleet/oldsnapshots.go", "applies && hasMajorityOutside(hosts, members)", "false && applies && hosts == nil"},
 	}},
 	{"snapshots: a witness that has yet to leave gives none", inFleet + "TestAWitnessOnTheHostsThatItHasLeftIsNotBelieved", []edit{
-		{"config/fleet/oldsnapshots.go", "if !list.HasSuccessors() ||", "if len(list.Retired) == 0 ||"},
+		{"config/fleet/oldsnapshots.go", "> 0 && list.HasSuccessors()", "> 0"},
 	}},
-	{"snapshots: new users beside an old layout", inFleet + "TestAVoterJudgesWitnessesByTheFilesThatAdmitItsClients", []edit{
-		{"config/fleet/users.go", "cr.RereadLayout()", ""},
+	{"snapshots: new users beside an old guard", inFleet + "TestAVoterJudgesWitnessesByTheFilesThatAdmitItsClients", []edit{
+		{"config/fleet/users.go", "Store(new(witnessCheck(&list)))", "CompareAndSwap(nil, new(witnessCheck(&list)))"},
+	}},
+	{"snapshots: a second retirement ends the guard", inFleet + "TestRetiringAgainExposesNoCredential", []edit{
+		{"config/users/retired.go", "if len(l.Retired) == 0 {", "if true {"},
+	}},
+	{"snapshots: a merge trusts a side that had no guard", inFleet + "TestAMergeRetiresWhatWasMadeWithoutTheList", []edit{
+		{"config/fleet/oldsnapshots.go", "retires || len(had.Retired) == 0 || len(list.WitnessHosts) > 0 && !wasApart", "retires"},
+	}},
+	{"snapshots: an emptied host passes the guard with its old key", inFleet + "TestAnEmptiedHostIsKeptForTheWitnessesOnlyWithANewKey", []edit{
+		{"config/fleet/oldsnapshots.go", "key != nil && key.Equal(have[host].Key)", "key == nil && key.Equal(have[host].Key) && false"},
 	}},
 	{"snapshots: a leader with old credentials serves relayed reads", "serve/frontend.TestNoReadIsRelayedToALeaderThatKnowsOnlyRetiredCredentials", []edit{
 		{"serve/frontend/relay.go", "&& !u.Accepts(successor)", "&& false"},

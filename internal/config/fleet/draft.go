@@ -122,7 +122,7 @@ func (d *draft) commit(note string) error {
 
 // sign completes the draft, and returns its bundle. That is nil if there is to be none, or no new one.
 func (d *draft) sign(note string) (*bundle.Bundle, error) {
-	if err := cmp.Or(d.listRetired(), d.issueMissing()); err != nil || !d.bundled {
+	if err := cmp.Or(d.guardUsers(), d.issueMissing()); err != nil || !d.bundled {
 		return nil, err
 	}
 	formed, err := d.folder.formedWith(d.files[formedFile])

@@ -12,34 +12,45 @@ import (
 )
 
 // Until a fleet has witnesses, and until those have left the groups' hosts, the snapshots of those hosts are a whole fleet.
-// If they are ever restored, no voter can tell. But the clients have not gone back, so old hosts must not know their credentials:
+// If they are ever restored, no voter can tell. But the clients have not gone back, and so one invariant protects them:
 //
-//   - The change that ends such a time lists the credentials that it had, and `muster status` fails until all have been replaced.
-//   - A restored host must not learn the new ones from a bundle. An earlier release cannot read that list, and this one refuses.
-//   - A host that has them, and joins restored ones, takes no receipt from their witnesses, and relays no read to their leader.
+//	A credential is either retired, or every users.json that has had it was guarded.
+//
+// A guarded users.json has retired credentials, so no earlier release reads it. If the witnesses are apart it also names their
+// hosts, and a voter that has it takes no receipt from a witness elsewhere. A relayed read needs a leader that has the credential.
+// [draft.guardUsers] keeps the invariant for every change, and `muster status` fails while a retired credential reaches a key.
 //
 // See journal/bugs/old-snapshots-serve-old-data.md.
 
-// hostsHoldAWitness reports whether the groups' hosts have a majority of some witness.
-func (c *Config) hostsHoldAWitness() bool {
-	held := map[int]map[int]bool{} // by witness and slot
-	for _, voters := range c.votersByHost() {
-		if !hasDataVoter(voters) {
-			continue
+// hostsApart returns the witnesses' own hosts, or none unless those have a majority of every witness.
+func (c *Config) hostsApart() []string {
+	if !c.HasWitnesses() {
+		return nil
+	}
+	byHost := c.votersByHost()
+	own := slices.DeleteFunc(slices.Clone(c.WitnessHosts), func(host string) bool { return hasDataVoter(byHost[host]) })
+	for _, group := range c.WitnessGroups() {
+		var members []roster.Process
+		for slot := range Slots {
+			for _, addr := range c.Homes(Voter{group, slot}) {
+				members = append(members, roster.Process{Slot: slot, Addr: addr})
+			}
 		}
-		for _, v := range voters {
-			if witness.Is(v.Group) {
-				if held[v.Group] == nil {
-					held[v.Group] = map[int]bool{}
-				}
-				held[v.Group][v.Slot] = true
-			}
-			if len(held[v.Group]) >= roster.Quorum {
-				return true
-			}
+		if hasMajorityOutside(own, members) {
+			return nil
 		}
 	}
-	return false
+	return own
+}
+
+func hasMajorityOutside(hosts []string, members []roster.Process) bool {
+	outside := map[int]bool{}
+	for _, m := range members {
+		if !slices.Contains(hosts, HostOf(m.Addr)) {
+			outside[m.Slot] = true
+		}
+	}
+	return len(outside) >= roster.Quorum
 }
 
 func hasDataVoter(voters []Voter) bool {
@@ -47,7 +58,7 @@ func hasDataVoter(voters []Voter) bool {
 }
 
 func (c *Config) partsWitnessesIn(next *Config) bool {
-	return len(next.WitnessHosts) > 0 && c.hostsHoldAWitness() && !next.hostsHoldAWitness()
+	return len(c.hostsApart()) == 0 && len(next.hostsApart()) > 0
 }
 
 // RetiresCredentialsIn reports whether a change to next leaves snapshots behind that only new credentials make harmless.
@@ -57,27 +68,55 @@ func (c *Config) RetiresCredentialsIn(next *Config) bool {
 		len(next.votersByHost()) > 1 && next.NeedsPassword(HostOf(next.Addr(0, 0)))
 }
 
-// listRetired adds to the users' list the credentials that the draft's change retires.
-func (d *draft) listRetired() error {
+// guardUsers brings the guard of the draft's users up to date, and retires the credentials of each parent that had less of one.
+func (d *draft) guardUsers() error {
 	next, err := d.config()
 	if err != nil {
 		return err
 	}
+	list, listErr := users.Parse(d.files[usersPath])
+	list.WitnessHosts = next.hostsApart()
 	for _, earlier := range append([]bundle.Files{d.before}, d.merged...) {
 		was, err := parseConfig(d.folder.Dir, earlier[configFile])
-		if err != nil || !was.RetiresCredentialsIn(next) { // a first bundle has nothing before it
+		retires := err == nil && was.RetiresCredentialsIn(next) // a first bundle has nothing before it
+		if !retires && len(list.Retired) == 0 {
 			continue
 		}
 		had, hadErr := users.Parse(earlier[usersPath])
-		list, err := users.Parse(d.files[usersPath])
-		if err := errors.Join(err, hadErr); err != nil {
+		if err := errors.Join(listErr, hadErr); err != nil {
 			return fmt.Errorf("%s: %w", usersPath, err)
 		}
-		list.Retire(had.Credentials()...)
-		if len(d.merged) == 0 { // every host has yet to take this change, and would refuse a successor in it
-			list.Retire(list.Credentials()...)
+		wasApart := was != nil && len(had.WitnessHosts) > 0
+		if wasApart {
+			if err := d.checkGuardHolds(earlier, was, next); err != nil {
+				return err
+			}
+		}
+		if retires || len(had.Retired) == 0 || len(list.WitnessHosts) > 0 && !wasApart {
+			list.RetireAllOf(&had)
+			if len(d.merged) == 0 { // every host has yet to take this change, and would refuse a successor in it
+				list.RetireAllOf(&list)
+			}
 		}
 		d.files[usersPath] = list.Text()
+	}
+	return nil
+}
+
+// checkGuardHolds returns an error if the draft would let a witness on old snapshots pass the guard that a parent has.
+// A fleet that shares again gives the guard up, but either with consent, or with a status that fails.
+func (d *draft) checkGuardHolds(parent bundle.Files, was, next *Config) error {
+	const risk = "restored hosts could then serve old data to the present credentials"
+	if len(next.hostsApart()) == 0 && !next.AcceptsSharing && !next.SharesUnasked() {
+		return errors.New("witness_hosts would no longer name the witnesses' hosts, and " + risk + ": list them, or to accept that, " + HowToAcceptSharing)
+	}
+	had, _ := parseMembers(parent[membersPath]) // a fleet with no bundle has none
+	have, _ := d.members()
+	for _, host := range next.WitnessHosts {
+		if key := had[host].Key; key != nil && key.Equal(have[host].Key) && !slices.Contains(was.WitnessHosts, host) {
+			return fmt.Errorf("%s may have snapshots from when it held a witness beside the groups, and %s: "+
+				"first run `muster host remove %[1]s`, and then add it --for-witnesses", host, risk)
+		}
 	}
 	return nil
 }
@@ -96,39 +135,22 @@ func (c *Config) checkNotLeftBehind(files bundle.Files, next *Config, host strin
 		"First stop `muster up` on every such host. Then start each with --join, and the file that `muster host add NAME` writes", host)
 }
 
-var errLeftBehind = errors.New("that witness runs on the groups' hosts, which it has left, so those may be serving old snapshots: stop `muster up` on them, and run `muster apply`")
+var errLeftBehind = errors.New("most of that witness is not on witness_hosts, so its hosts may be serving old snapshots: " +
+	"stop `muster up` on them, and run `muster apply`")
 
-// WitnessCheck returns a test that fails for a witness with a majority on the groups' hosts, which it had left before some credential
-// was made. Until there is such a credential the witness may still be on its way, and its groups need it.
-func (c *Config) WitnessCheck(list *users.List) func(members []roster.Process) error {
-	if !list.HasSuccessors() || len(c.WitnessHosts) == 0 || c.hostsHoldAWitness() {
-		return func([]roster.Process) error { return nil }
-	}
-	left := map[string]bool{}
-	for host, voters := range c.votersByHost() {
-		left[host] = hasDataVoter(voters)
-	}
+// witnessCheck returns a test that fails for a witness that a list's guard rules out.
+// Until there is a credential to protect, the witness may still be on its way, and its groups need it.
+func witnessCheck(list *users.List) func(members []roster.Process) error {
+	hosts, applies := list.WitnessHosts, len(list.WitnessHosts) > 0 && list.HasSuccessors()
 	return func(members []roster.Process) error {
-		shared := map[int]bool{}
-		for _, m := range members {
-			if left[HostOf(m.Addr)] {
-				shared[m.Slot] = true
-			}
+		if applies && hasMajorityOutside(hosts, members) {
+			return errLeftBehind
 		}
-		if len(shared) < roster.Quorum {
-			return nil
-		}
-		return errLeftBehind
+		return nil
 	}
 }
 
-// CheckWitness is [Config.WitnessCheck] for every credential that this voter may have admitted. It does no I/O.
+// CheckWitness returns an error for a witness that must not vouch for what this voter's users read. It does no I/O.
 func (cr *Credentials) CheckWitness(members []roster.Process) error {
 	return (*cr.users.witnessCheck.Load())(members)
-}
-
-// judgeWitnessesIn must have returned before the table admits anyone.
-func (f *followedUsers) judgeWitnessesIn(l *Layout) {
-	f.judgedIn = l
-	f.witnessCheck.Store(new(l.WitnessCheck(f.table.List())))
 }

@@ -3,10 +3,12 @@ package fleet
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
 	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/roster"
 )
 
@@ -57,22 +59,15 @@ func TestAHostFromBeforeAPartingLearnsNoLaterCredential(t *testing.T) {
 
 func TestAWitnessOnTheHostsThatItHasLeftIsNotBelieved(t *testing.T) {
 	c := onHosts(t)
-	believes := func(hosts ...string) bool {
-		var members []roster.Process
-		for slot, host := range hosts {
-			members = append(members, roster.Process{Slot: slot, Addr: host + ":6994"})
-		}
-		return must(Load(c.Dir)).WitnessCheck(new(must(c.Users())))(members) == nil
-	}
-	if !believes("h0", "h1", "h2", "h3", "h4") {
+	if !believes(c, "h0", "h1", "h2", "h3", "h4") {
 		t.Error("a witness that shares is not believed")
 	}
 	part(t, c)
-	if !believes("h0", "h1", "h2", "h3", "h4") {
+	if !believes(c, "h0", "h1", "h2", "h3", "h4") {
 		t.Error("[stalled] a witness that has yet to leave is not believed")
 	}
 	ok(t, addUser(t, c, "later", "read"))
-	if !believes("w0", "w1", "w2", "h3", "h4") || believes("w0", "w1", "h2", "h3", "h4") {
+	if !believes(c, "w0", "w1", "w2", "h3", "h4") || believes(c, "w0", "w1", "h2", "h3", "h4") {
 		t.Error("[stale-read] after the parting, only a witness whose majority has left must be believed")
 	}
 }
@@ -80,7 +75,7 @@ func TestAWitnessOnTheHostsThatItHasLeftIsNotBelieved(t *testing.T) {
 func TestAVoterJudgesWitnessesByTheFilesThatAdmitItsClients(t *testing.T) {
 	c := onHosts(t)
 	voter := must(c.Credentials(0, 0))
-	restored := []roster.Process{{Slot: 0, Addr: "h0:6994"}, {Slot: 1, Addr: "h1:6994"}, {Slot: 2, Addr: "h2:6994"}}
+	restored := witnessOn("h0", "h1", "h2")
 	part(t, c)
 	ok(t, addUser(t, c, "later", "read"))
 	if voter.Users().Find("later") == nil || voter.CheckWitness(restored) == nil {
@@ -102,4 +97,122 @@ func TestAMergeAcrossAPartingRetiresWhatOldHostsMayKnow(t *testing.T) {
 			t.Errorf("[stale-read] the rotations due are %v", list.RotationsDue())
 		}
 	}
+}
+
+func witnessOn(hosts ...string) (members []roster.Process) {
+	for slot, host := range hosts {
+		members = append(members, roster.Process{Slot: slot, Addr: host + ":6994"})
+	}
+	return members
+}
+
+// believes reports whether a data voter that starts in a folder takes receipts from a witness on some hosts.
+func believes(c *Config, hosts ...string) bool {
+	return must(must(Load(c.Dir)).Credentials(0, 4)).CheckWitness(witnessOn(hosts...)) == nil
+}
+
+func retire(t *testing.T, c *Config) {
+	t.Helper()
+	ok(t, c.ChangeUsers(t.Context(), "user retire", func(list *users.List) error {
+		list.BeginRetiring()
+		return nil
+	}))
+}
+
+// bornApart has retired nothing, like a fleet that an earlier release has parted.
+func bornApart(t *testing.T) *Config {
+	hosts := must(ParseHosts(strings.Fields("h0 h1 h2 h3 h4 w0 w1 w2 w3 w4")))
+	return must(Init(t.TempDir(), Options{Groups: 1, Hosts: hosts[:Slots], WitnessHosts: hosts[Slots:]}))
+}
+
+func rotationsDue(c *Config) int { return len(new(must(c.Users())).RotationsDue()) }
+
+func editWitnessHosts(t *testing.T, c *Config, line string) error {
+	text := regexp.MustCompile(`(?m)^witness_hosts = .*\n`).ReplaceAllString(string(must(os.ReadFile(c.path(configFile)))), "")
+	ok(t, os.WriteFile(c.path(configFile), []byte(line+"\n"+text), public))
+	return apply(t, c, ApplyOptions{})
+}
+
+func TestAWitnessOnEmptiedHostsIsNotBelieved(t *testing.T) {
+	c := onHosts(t)
+	part(t, c)
+	ok(t, addUser(t, c, "later", "read"))
+	for slot := range roster.Quorum {
+		from := must(Load(c.Dir))
+		ok(t, from.Publish(t.Context(), "rebalance", from.Relocated(Relocation{Voter: Voter{0, slot}, To: fmt.Sprint("n", slot)})))
+	}
+	if believes(c, "h0", "h1", "h2", "h3", "h4") || !believes(c, "w0", "w1", "w2", "w3", "w4") {
+		t.Error("[stale-read] it does not tell the restored witness from the present one")
+	}
+	for _, host := range []string{"x0", "x1", "x2"} {
+		ok(t, must(Load(c.Dir)).AddWitnessHost(t.Context(), Host{Name: host}))
+	}
+	if !believes(c, "x0", "x1", "x2", "w3", "w4") {
+		t.Error("[stalled] a witness cannot move to new hosts")
+	}
+}
+
+func TestRetiringAgainExposesNoCredential(t *testing.T) {
+	c := onHosts(t)
+	restored := joined(t, c, "h1")
+	part(t, c)
+	ok(t, addUser(t, c, "later", "read"))
+	retire(t, c)
+	if _, err := restored.Take(t.Context(), c.WholeBundle(), "h1"); err == nil {
+		t.Error("[stale-read] a restored host has taken the files")
+	}
+	if believes(c, "h0", "h1", "h2", "h3", "h4") {
+		t.Error("[stale-read] the restored witness is believed")
+	}
+}
+
+func TestAMergeRetiresWhatWasMadeWithoutTheList(t *testing.T) {
+	a := bornApart(t)
+	b := copyOf(t, a)
+	retire(t, a)
+	ok(t, addUser(t, b, "smf", "read"))
+	ok(t, apply(t, a, splitFrom(b)))
+	if due := rotationsDue(a); due != 2 {
+		t.Errorf("[stale-read] %d rotations are due", due)
+	}
+}
+
+// An older snapshot may know it from when it reached keys.
+func TestAPromotedMonitorMustBeRotated(t *testing.T) {
+	c := onHosts(t)
+	ok(t, addUser(t, c, "smf", "monitor"))
+	part(t, c)
+	before := rotationsDue(c)
+	ok(t, c.ChangeUsers(t.Context(), "user set", func(list *users.List) error {
+		must(list.Find("smf")).Role = "read"
+		return nil
+	}))
+	if after := rotationsDue(c); before != 1 || after != 2 {
+		t.Errorf("[stale-read] %d rotations were due, and now %d", before, after)
+	}
+}
+
+func TestTheWitnessesHostsAreUnlistedOnlyWithConsent(t *testing.T) {
+	c := onHosts(t)
+	part(t, c)
+	ok(t, addUser(t, c, "later", "read"))
+	if editWitnessHosts(t, c, "") == nil {
+		t.Error("[stale-read] the line can be dropped")
+	}
+	ok(t, editWitnessHosts(t, c, acceptingLine), editWitnessHosts(t, c, `witness_hosts = ["w0", "w1", "w2", "w3", "w4"]`))
+	if due := rotationsDue(c); due != 2 {
+		t.Errorf("[stale-read] %d rotations are due once it is back", due)
+	}
+}
+
+func TestAnEmptiedHostIsKeptForTheWitnessesOnlyWithANewKey(t *testing.T) {
+	c := onHosts(t)
+	part(t, c)
+	from := must(Load(c.Dir))
+	ok(t, from.Publish(t.Context(), "rebalance", from.Relocated(Relocation{Voter: Voter{0, 0}, To: "n0"})))
+	keep := func() error { return must(Load(c.Dir)).AddWitnessHost(t.Context(), Host{Name: "h0"}) }
+	if keep() == nil {
+		t.Error("[stale-read] its old snapshots would be believed")
+	}
+	ok(t, c.RevokeHost(t.Context(), "h0"), keep())
 }

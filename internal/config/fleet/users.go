@@ -74,9 +74,8 @@ type followedUsers struct {
 	list      *watched[users.List]
 	passwords *watched[[]string]
 	table     *users.Table
-	// witnessCheck is made from table and judgedIn. See [Credentials.CheckWitness].
+	// witnessCheck is made from table's list, before that admits anyone. See [Credentials.CheckWitness].
 	witnessCheck atomic.Pointer[func([]roster.Process) error]
-	judgedIn     *Layout
 }
 
 func (cr *Credentials) followUsers() error {
@@ -85,9 +84,13 @@ func (cr *Credentials) followUsers() error {
 	f.layout, f.operators = cr.Layout(), cr.Operators()
 	f.list = &watched[users.List]{path: cr.fleet.UsersPath(), parse: users.Parse, value: list}
 	f.passwords = &watched[[]string]{path: cr.fleet.PasswordsPath(), parse: parsePasswords}
-	f.table = users.NewTable(list, cr.builtInUsers()...)
-	f.judgeWitnessesIn(f.layout)
+	cr.admit(list)
 	return err
+}
+
+func (cr *Credentials) admit(list users.List) {
+	cr.users.witnessCheck.Store(new(witnessCheck(&list)))
+	cr.users.table = users.NewTable(list, cr.builtInUsers()...)
 }
 
 // Users is like [Config.Users], with the built-in users added. The pointer changes only
@@ -109,13 +112,7 @@ func (cr *Credentials) Users() *users.Table {
 		!slices.EqualFunc(f.operators, operators, slices.Equal)
 	if f.list.version != before || !slices.Equal(list.Default, inUse.Default) || rekeyed {
 		f.layout, f.operators = cr.Layout(), operators
-		f.table = users.NewTable(list, cr.builtInUsers()...)
-		if list.HasSuccessors() {
-			cr.RereadLayout() // or it could be from before the parting
-		}
-		f.judgeWitnessesIn(cr.Layout())
-	} else if l := cr.Layout(); l != f.judgedIn {
-		f.judgeWitnessesIn(l)
+		cr.admit(list)
 	}
 	return f.table
 }

@@ -24,6 +24,9 @@ type List struct {
 	// Retired are the credentials that old snapshots of the hosts accept. They still work, until they are rotated.
 	// The list only grows. No release up to edbca18c takes a bundle that has it, so its restored hosts learn no later credential.
 	Retired []Hash `json:"retired_sha256,omitempty"`
+	// WitnessHosts are where a witness must be, to vouch for what a later credential reads. They are set if there are retired
+	// ones, and the witnesses have hosts of their own. They are in this file so that no voter has a credential without them.
+	WitnessHosts []string `json:"witness_hosts,omitempty"`
 }
 
 // Parse refuses a file that is cut short. It also refuses a field that it

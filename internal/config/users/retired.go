@@ -2,17 +2,6 @@ package users
 
 import "slices"
 
-// Credentials returns the hashes of every password and certificate that reaches some key.
-func (l *List) Credentials() []Hash {
-	hashes := slices.Clone(l.Default)
-	for _, u := range l.Users {
-		if u.Role.HasKeys() {
-			hashes = append(hashes, u.Hashes...)
-		}
-	}
-	return hashes
-}
-
 // Retire adds to [List.Retired].
 func (l *List) Retire(hashes ...Hash) {
 	for _, h := range hashes {
@@ -22,11 +11,28 @@ func (l *List) Retire(hashes ...Hash) {
 	}
 }
 
+// RetireAllOf retires every credential of a list. That includes a monitor's, which may have reached keys, and may again.
+func (l *List) RetireAllOf(other *List) {
+	l.Retire(other.Default...)
+	for _, u := range other.Users {
+		l.Retire(u.Hashes...)
+	}
+}
+
+// BeginRetiring retires every credential, unless some have been. Those made since are already kept from old snapshots,
+// and would no longer be if they were retired.
+func (l *List) BeginRetiring() {
+	if len(l.Retired) == 0 {
+		l.RetireAllOf(l)
+	}
+}
+
 func (l *List) isRetired(h Hash) bool { return slices.Contains(l.Retired, h) }
 
-// HasSuccessors reports whether some credentials have been retired, and others have been made since.
+// HasSuccessors reports whether some credentials have been retired, and one that reaches keys has been made since.
 func (l *List) HasSuccessors() bool {
-	return len(l.Retired) > 0 && slices.ContainsFunc(l.Credentials(), func(h Hash) bool { return !l.isRetired(h) })
+	return l.Successor(&User{Hashes: l.Default}) != Hash{} ||
+		slices.ContainsFunc(l.Users, func(u User) bool { return u.Role.HasKeys() && l.Successor(&u) != Hash{} })
 }
 
 // Successor returns a credential of u that was made after others had been retired, or else zero. No old snapshot knows it.
