@@ -123,7 +123,7 @@ func TestStockClientsFollowAFailover(t *testing.T) {
 			f := rigtest.New(t, rig.Options{Groups: 2})
 			voters := f.Boot()
 			homes := f.Config.Peers(0)
-			client := connect(t, homes[:])
+			client := connect(t, homes)
 			do := func(words ...string) (reply string) {
 				f.Await(strings.Join(words, " "), func() (err error) {
 					reply, err = client(t.Context(), words...)

@@ -28,7 +28,7 @@ import (
 func groupWriter(t *testing.T, f *rig.Fleet) func() {
 	homes := f.Config.Peers(0)
 	trust, password := clientCredentials(t, f)
-	c, count := rigtest.Dial(t, client.Options{Addrs: homes[:], TLS: trust, Password: password}), 0
+	c, count := rigtest.Dial(t, client.Options{Addrs: homes, TLS: trust, Password: password}), 0
 	return func() {
 		t.Helper()
 		for _, tag := range []string{"b", "c", "a"} {
@@ -76,7 +76,7 @@ func TestWithoutDNSAStockClientFindsANewLeaderOnlyThroughAConnectionThatItHas(t 
 		trust, password := clientCredentials(t, f)
 		open := func() *redis.ClusterClient {
 			c := redis.NewClusterClient(&redis.ClusterOptions{
-				Addrs: slices.Clone(names[:]), TLSConfig: trust, Password: password,
+				Addrs: slices.Clone(names), TLSConfig: trust, Password: password,
 				DialTimeout: time.Second, DialerRetries: 1, ReadTimeout: f.Patience, MaxRedirects: 1,
 			})
 			t.Cleanup(func() { c.Close() })

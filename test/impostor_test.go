@@ -153,7 +153,7 @@ func (i *impostor) misdirect() {
 	l := i.stolen.Layout()
 	layout := routes.Layout{GroupKeys: l.GroupKeys, GroupKey: l.GroupKey, Key: l.HintKey, FirstGroups: l.FirstGroups}
 	for g := range l.Voters {
-		layout.Defaults = append(layout.Defaults, routes.Route{Leader: l.Preference(g)[0], Members: l.Peers(g)})
+		layout.Defaults = append(layout.Defaults, routes.Route{Leader: l.Preference(g)[0], Members: [fleet.Slots]string(l.Voters[g])})
 	}
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(i.t, err)

@@ -36,7 +36,7 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := newTwoGroups(t)
 			homes := g.Config.Peers(0)
-			client := connect(t, homes[:])
+			client := connect(t, homes)
 			var calls atomic.Int64
 			ctx, stop := context.WithCancel(t.Context())
 			ended := make(chan struct{})

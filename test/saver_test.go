@@ -24,7 +24,7 @@ func newSaver(t *testing.T, f *rig.Fleet) *saver {
 	homes := f.Config.Peers(0)
 	trust, password := clientCredentials(t, f)
 	client := redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: homes[:], TLSConfig: trust, Password: password, ReadTimeout: 2 * time.Second, MaxRedirects: 1,
+		Addrs: homes, TLSConfig: trust, Password: password, ReadTimeout: 2 * time.Second, MaxRedirects: 1,
 	})
 	t.Cleanup(func() { client.Close() })
 	return &saver{fleet: f, t: t, client: client}

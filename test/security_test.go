@@ -143,7 +143,7 @@ func TestNothingThatAVoterTellsHoldsASecretOrASubscribersData(t *testing.T) {
 	password, err := f.Config.Password()
 	must(t, err)
 	homes := f.Config.Peers(0)
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: homes[:], Password: password})
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: homes, Password: password})
 	defer client.Close()
 
 	const private = "imsi-00101"

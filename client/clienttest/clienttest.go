@@ -57,7 +57,7 @@ func Start(t testing.TB, groups int) *Fleet {
 // Options returns what [client.Dial] needs.
 func (f *Fleet) Options() client.Options {
 	addrs := f.rig.Config.Peers(0)
-	return client.Options{Addrs: addrs[:]}
+	return client.Options{Addrs: addrs}
 }
 
 // Dial returns a client that is closed when the test ends.

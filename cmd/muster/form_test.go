@@ -3,6 +3,7 @@ package main
 import (
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 )
@@ -17,7 +18,7 @@ func TestFormTakesNoGroupThatItIsFormingForAnEmptiedOne(t *testing.T) {
 		{admin.Emptied, true, false}, {admin.Emptied, true, false},
 		{admin.Emptied, false, false}, {admin.Emptied, false, true},
 	} {
-		g := &admin.Group{Health: look.health}
+		g := &admin.Group{Slots: make([]admin.Process, fleet.Slots), Health: look.health}
 		g.Slots[3].Stalled = look.stalled
 		losses.see(&health.Report{Groups: []*admin.Group{g}, Totals: health.Totals{Groups: 1}})
 		if losses.confirmed() != look.lost {

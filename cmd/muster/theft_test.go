@@ -247,7 +247,7 @@ func TestStatusTellsOfAForgedRouteUntilItsGroupHasANewKey(t *testing.T) {
 	h := startHosts(t)
 	credentials, err := h.Config.Credentials(0, 0)
 	must(t, err)
-	loot, route := credentials.Layout(), routes.Route{Members: h.Config.Peers(0)}
+	loot, route := credentials.Layout(), routes.Route{Members: [fleet.Slots]string(h.Config.Voters[0])}
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	thief, err := routes.New(routes.Config{Operators: credentials.Operators, Layout: routes.Layout{

@@ -158,7 +158,7 @@ func TestAPartingThatIsHeldUpStopsNoGroup(t *testing.T) {
 		must(t, err)
 		next := from
 		for _, group := range from.WitnessGroups() {
-			for slot, host := range witnessHosts[:roster.Quorum] {
+			for slot, host := range witnessHosts[:roster.Five.Quorum()] {
 				next = next.Relocated(fleet.Relocation{Voter: fleet.Voter{Group: group, Slot: slot}, To: host})
 			}
 		}

@@ -56,7 +56,7 @@ var addressMutants = []mutant{
 		{"protocol/voter/leader.go", "l.succession.OwnReach() != directory.ByName", "directory.ByName < 0"},
 	}},
 	{"one slot's word moves the clients", "TestOneCertificateDoesNotChangeTheLeadersAddress", []edit{
-		{"tuning/directory/names.go", "said[roster.Slots-2]", "said[roster.Slots-1]"},
+		{"tuning/directory/names.go", "said[roster.MaxSlots-2]", "said[roster.MaxSlots-1]"},
 	}},
 	{"a replace order loses its turn to a slow commit", "TestTwoReplaceOrdersForOneSlotDoNotUndoEachOtherWhileCommitsAreSlow", []edit{
 		{"tuning/timers/handoff.go", " || current.boot == claimant.Boot", ""},

@@ -14,7 +14,7 @@ var dateMutants = []mutant{
 		{"protocol/voter/clocks.go", "min(own, cmp.Or(c.ownThen, own))", "own"},
 	}},
 	{"dates: two clocks of three leave no doubt", "TestTwoSlowClocksAmongThreePutTheDateInDoubt", []edit{
-		{"protocol/voter/clocks.go", "dates[min(len(dates), roster.Quorum)-1]", "dates[len(dates)/2]"},
+		{"protocol/voter/clocks.go", "dates[min(len(dates), c.shape.Quorum())-1]", "dates[len(dates)/2]"},
 	}},
 	{"held births: the leader never tells the store the date", "TestClocksThatWereAheadForAWhileRefuseNoNewIDWhenThatTimeComes", []edit{
 		{"protocol/voter/logtime.go", "l.Sessions.NeedsReckoning(date) {", "false {"},

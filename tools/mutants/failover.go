@@ -70,7 +70,7 @@ var failoverMutants = []mutant{
 		{"protocol/voter/promiser.go", "p.dir.Resample(); err != nil", "p.dir.Resample(); err != nil && false"},
 	}},
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
-		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},
+		{"protocol/voter/promiser.go", " || !p.dir.Manifest.Ballot.Shape().Commits(remaining)", ""},
 		{"protocol/voter/promiser.go", "missing[slot] || p.left[slot] ||", ""}, // which would shorten the wait too
 	}},
 	{"a wait for the leader that is shorter than a heartbeat", "TestALeaderWhoseLoadComesAndGoesIsNotReplaced", []edit{

@@ -67,7 +67,7 @@ var foundingMutants = []mutant{
 		{"protocol/voter/maintenance.go", "m.receipts.lastKept().Index > 0", "true"},
 	}},
 	{"founding: two current slots are enough", "TestTwoCurrentDisksCallNoRoll", []edit{
-		{"protocol/evidence/witnessed.go", "len(current) < roster.Quorum", "len(current) < 2"},
+		{"protocol/evidence/witnessed.go", "!v.Shape.Commits(len(current))", "len(current) < 2"},
 	}},
 	{"founding: three slots do not wait for five", "TestARollCallWaitsAMomentForAllFive", []edit{
 		{"protocol/evidence/witnessed.go", "&& !policy.WaitedForAll", "&& false"},

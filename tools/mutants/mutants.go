@@ -19,8 +19,8 @@ type edit struct{ file, old, new string }
 // after is an edit that adds a line.
 func after(file, old, line string) edit { return edit{file, old, old + "\n" + line + "\n"} }
 
-// askAllFive is the start of the function through which a coordinator asks the five.
-const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
+// askAll is the start of the function through which a coordinator asks the five.
+const askAll = "func (rc *rollCall) askAll(question message.Body) {"
 
 var mutants = slices.Concat(coreMutants, diskMutants, largeMutants,
 	forgeryMutants, receiptMutants, enrolmentMutants, rescueMutants, foundingMutants, forkMutants, heirMutants,
@@ -54,7 +54,7 @@ var coreMutants = []mutant{
 		{"protocol/voter/node.go", "n.standing() == roster.Seated", "n.standing() != roster.Impostor"},
 	}},
 	{"retire needs no third voter", "TestRetireNeverRemovesTheThirdLiveVoter", []edit{
-		{"protocol/voter/handoff.go", "inThisSlot)) >= roster.Quorum", "inThisSlot)) > 0"},
+		{"protocol/voter/handoff.go", "l.Roster.Shape().Commits(len(slices.DeleteFunc(healthy, inThisSlot)))", "len(slices.DeleteFunc(healthy, inThisSlot)) > 0"},
 	}},
 	{"no contest during a handoff", "TestACopyIsRefusedWhileAHandoffOfItsSlotWaits", []edit{
 		{"protocol/voter/contest.go", "!refutable || seat.Retired", "!refutable || true"},
@@ -242,7 +242,7 @@ var ceilings = []edit{
 	{"tuning/timers/outage.go", " + o.wasted", " + min(o.wasted, 3*o.Timing.Promise)"},
 }
 
-var anyWordIsSeconded = []edit{{"protocol/evidence/reports.go", "count++", "count += roster.Slots"}}
+var anyWordIsSeconded = []edit{{"protocol/evidence/reports.go", "count++", "count += roster.DataSlots"}}
 
 // rollCallWithout makes up a promise and an empty log for slots that do not answer.
 func rollCallWithout(slots int) []edit {
@@ -250,15 +250,15 @@ func rollCallWithout(slots int) []edit {
 		after("protocol/evidence/verdict.go", "type Survey struct {", "TimedOut bool"),
 		after("protocol/voter/survey.go", "func (s *survey) weigh() evidence.Verdict {", "s.TimedOut = s.timer.Over(true)"),
 		after("protocol/evidence/verdict.go", "v.choose(s, best, policy.RebuildSuperseded)", fmt.Sprintf(`
-			for slot, spare := 0, %d; slot < roster.Slots && s.TimedOut; slot++ {
+			for slot, spare := 0, %d; slot < roster.DataSlots && s.TimedOut; slot++ {
 				if absent := best.Roster.Seats[slot].Voter; v.Chosen[slot] == nil && absent.Exists() && spare > 0 {
 					absent.Addr, spare = "absent", spare-1
 					v.Chosen[slot] = &Candidate{Respondent: Respondent{Process: absent.Process}, Condition: Current}
 				}
 			}`, slots)),
-		{"protocol/voter/rollcall.go", askAllFive, askAllFive + `
+		{"protocol/voter/rollcall.go", askAll, askAll + `
 			defer func() {
-				for slot, p := range rc.ballot.Promisers {
+				for slot, p := range rc.ballot.Promisers.All() {
 					if p.Addr == "absent" {
 						rc.answers[slot] = &message.Answer{}
 					}

@@ -145,7 +145,7 @@ var outageMutants = []mutant{
 		{"protocol/datadir/reclaim.go", "keeper.mayBeTrial()", "keeper.Trial"},
 	}},
 	{"a patient promiser waits though three have given up", "TestPatientPromisersGiveUpOnceThreeOthersHave", []edit{
-		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},
+		{"protocol/voter/promiser.go", " || !p.dir.Manifest.Ballot.Shape().Commits(remaining)", ""},
 	}},
 	{"a dead learner is given the doubled time", "TestAVoterRejoinsSoonAfterACrashLoopEnds", []edit{
 		{"protocol/voter/contest.go", "boot == from.Boot || c.Storage.ShutDown(boot)", "true"},

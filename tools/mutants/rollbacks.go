@@ -24,10 +24,10 @@ var rollbackMutants = []mutant{
 		{"protocol/voter/leader.go", "l.recordProgress()", ""},
 	}},
 	{"progress: an empty disk has lost nothing", "TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup", []edit{
-		{"protocol/evidence/verdict.go", "len(back)+len(bare) >=", "len(back) >="},
+		{"protocol/evidence/verdict.go", "len(back) + len(bare)", "len(back)"},
 	}},
 	{"progress: two disks that have gone back latch", "TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup", []edit{
-		{"protocol/evidence/verdict.go", "len(back)+len(bare) >= roster.Quorum", "len(back)+len(bare) >= 2"},
+		{"protocol/evidence/verdict.go", "v.Shape.Commits(len(back) + len(bare))", "len(back)+len(bare) >= 2"},
 	}},
 	{"history: foundings without IDs", "protocol/history.TestJudge", []edit{
 		{"protocol/history/history.go", "(f.ID == id || ", "(true || "},

@@ -9,22 +9,22 @@ var siteMutants = []mutant{
 		{"protocol/voter/split.go", "if split == m.dir.Manifest.Split {", "if true {"},
 	}},
 	{"three shared hosts forget that they ran alone", "TestASnapshotOfThreeSharedHostsRemembersThatTheyRanAlone", []edit{
-		{"protocol/voter/split.go", "possible <= roster.Quorum", "possible < roster.Quorum"},
+		{"protocol/voter/split.go", "possible <= l.Roster.Shape().Quorum()", "possible < l.Roster.Shape().Quorum()"},
 	}},
 	{"shared hosts: only the leader remembers a split", "TestSharedHostsThatRanAloneRememberItWithoutTheirLeadersDisk", []edit{
 		{"protocol/voter/member.go", "m.fourth = body.Fourth()", "m.fourth = message.FourthKeepsUp"},
 	}},
 	{"shared hosts: a new leader forgets a split", "TestSharedHostsThatRanAloneRememberItThroughAnElection", []edit{
-		{"protocol/voter/split.go", "case sure > roster.Quorum:", "case sure > 0 && possible > roster.Quorum:"},
+		{"protocol/voter/split.go", "case sure > l.Roster.Shape().Quorum():", "case sure > 0 && possible > l.Roster.Shape().Quorum():"},
 	}},
 	{"shared hosts: a stalled disk counts as a fourth", "TestSharedHostsRememberThatTheyRanBesideTwoStalledDisks", []edit{
 		{"protocol/voter/split.go", " && l.keepsUp(voter)", ""},
 	}},
 	{"shared hosts: two notices excuse a split", "TestTwoShutdownNoticesDoNotVouchForSharedHosts", []edit{
-		{"protocol/evidence/sharing.go", "final < roster.Quorum", "final < roster.Quorum-1"},
+		{"protocol/evidence/sharing.go", "!v.Shape.Commits(final)", "!v.Shape.Commits(final+1)"},
 	}},
 	{"shared hosts: no notice excuses a split", "TestThreeSharedHostsThatShutDownRestartUnaidedBesideTwoThatRanOn", []edit{
-		{"protocol/evidence/sharing.go", "final < roster.Quorum", "final >= 0"},
+		{"protocol/evidence/sharing.go", "!v.Shape.Commits(final)", "final >= 0"},
 	}},
 	{"shared hosts: a notice vouches for a shorter log", "TestNoticesThatWereCopiedBesideShorterLogsDoNotVouchForSharedHosts", []edit{
 		{"protocol/evidence/sharing.go", " && n.End.Compare(s.Last) <= 0", ""},
@@ -33,10 +33,10 @@ var siteMutants = []mutant{
 		{"protocol/evidence/sharing.go", "n.End.Compare(s.Last) <= 0", "n.End.Index <= s.Last.Index"},
 	}},
 	{"shared hosts: three disks may lack a promise", "TestColdSnapshotsOfSharedHostsLatchBesideTwoThatOnlyPromised", []edit{
-		{"protocol/evidence/sharing.go", "lacking >= roster.Quorum", "lacking > roster.Quorum"},
+		{"protocol/evidence/sharing.go", "v.Shape.Blocks(lacking)", "v.Shape.Blocks(lacking-1)"},
 	}},
 	{"shared hosts: three disks may lack a commit", "TestThreeSharedHostsThatLackACommitOfTheOtherTwoLatch", []edit{
-		{"protocol/evidence/sharing.go", "ends[roster.Quorum-1] < commit", "ends[roster.Quorum-1] < commit && false"},
+		{"protocol/evidence/sharing.go", "ends[roster.SpareSlots] < commit", "ends[roster.SpareSlots] < commit && false"},
 	}},
 	{"shared hosts: a claimant's notice is final", "protocol/evidence.TestOnlyFinalNoticesOfTheLatestVotersExcuseASplit", []edit{
 		{"protocol/evidence/sharing.go", " && n.Final", ""},

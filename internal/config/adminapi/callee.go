@@ -63,7 +63,7 @@ func Prove(key ed25519.PrivateKey, state tls.ConnectionState) string {
 type seats struct {
 	Generation uint64 `json:"generation"`
 	Roster     struct {
-		Seats [roster.Slots]roster.Seat `json:"seats"`
+		Seats roster.BySlot[roster.Seat] `json:"seats"`
 	} `json:"roster"`
 }
 
@@ -153,7 +153,7 @@ func (c *Caller) witnessesOf(named fleet.Voter, own seats) (addrs []string) {
 			return c.fleet.Addr(named.Group, p.Slot)
 		},
 	} {
-		for slot, seat := range own.Roster.Seats {
+		for slot, seat := range own.Roster.Seats.All() {
 			seat.Voter.Slot = slot
 			if addr := where(seat.Voter.Process); slot != named.Slot && addr != "" && !slices.Contains(addrs, addr) {
 				addrs = append(addrs, addr)

@@ -153,7 +153,7 @@ func (c *Config) PeerPorts(host ...string) []uint16 {
 }
 
 // Peers returns the home addresses of a group's voters, by slot.
-func (c *Config) Peers(group int) [Slots]string { return [Slots]string(c.row(group)) }
+func (c *Config) Peers(group int) []string { return slices.Clone(c.row(group)) }
 
 // Local reports whether every voter's home is on this machine's loopback.
 func (c *Config) Local() bool {

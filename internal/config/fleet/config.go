@@ -49,8 +49,8 @@ import (
 )
 
 const (
-	// Slots is the number of voters in a group.
-	Slots = roster.Slots
+	// Slots is the number of voters in a data group.
+	Slots = roster.DataSlots
 	// MaxGroups leaves every group at least one hash slot.
 	MaxGroups = keyspace.HashSlots
 

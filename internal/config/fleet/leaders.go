@@ -19,7 +19,7 @@ func (c *Config) Leadership(group int, hashSlots []keyspace.Range) (p roster.Pre
 	var distance [Slots]int
 	for rank := range Slots {
 		slot := slotOfRank(group, rank)
-		p.Order[rank] = slot
+		p.Order = append(p.Order, slot)
 		if len(lead) == 0 && len(c.Sites) == 0 {
 			continue
 		}
@@ -30,7 +30,7 @@ func (c *Config) Leadership(group int, hashSlots []keyspace.Range) (p roster.Pre
 			distance[slot] = i
 		}
 	}
-	slices.SortStableFunc(p.Order[:], func(a, b int) int { return distance[a] - distance[b] })
+	slices.SortStableFunc(p.Order, func(a, b int) int { return distance[a] - distance[b] })
 	for slot, d := range distance {
 		p.AtHome[slot] = d < len(lead) && d == distance[p.Order[0]]
 	}
@@ -38,7 +38,7 @@ func (c *Config) Leadership(group int, hashSlots []keyspace.Range) (p roster.Pre
 }
 
 // Preference lists a group's slots, the likeliest leader first, for a caller that does not know its hash slots.
-func (c *Config) Preference(group int) [Slots]int {
+func (c *Config) Preference(group int) []int {
 	if !witness.Is(group) && group >= len(c.Voters) { // it was added after this file was read
 		return new(Config).Leadership(group, nil).Order
 	}

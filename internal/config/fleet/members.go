@@ -245,7 +245,7 @@ func (c *Config) RevokeHost(ctx context.Context, host string) error {
 			left := slices.DeleteFunc(slices.Clone(published.row(v.Group)), func(addr string) bool {
 				return m[HostOf(addr)].Key == nil
 			})
-			if len(left) < roster.Quorum {
+			if len(left) < roster.Five.Quorum() {
 				return fmt.Errorf("that would leave %s with %d voters: "+
 					"first move its others to hosts that have keys", witness.GroupName(v.Group), len(left))
 			}

@@ -50,7 +50,7 @@ func hasMajorityOutside(hosts []string, members []roster.Process) bool {
 			outside[m.Slot] = true
 		}
 	}
-	return len(outside) >= roster.Quorum
+	return len(outside) >= roster.Five.Quorum()
 }
 
 func hasDataVoter(voters []Voter) bool {

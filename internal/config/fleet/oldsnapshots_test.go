@@ -137,7 +137,7 @@ func TestAWitnessOnEmptiedHostsIsNotBelieved(t *testing.T) {
 	c := onHosts(t)
 	part(t, c)
 	ok(t, addUser(t, c, "later", "read"))
-	for slot := range roster.Quorum {
+	for slot := range roster.Five.Quorum() {
 		from := must(Load(c.Dir))
 		ok(t, from.Publish(t.Context(), "rebalance", from.Relocated(Relocation{Voter: Voter{0, slot}, To: fmt.Sprint("n", slot)})))
 	}

@@ -237,7 +237,7 @@ func (d *draft) checkHosts(published, edited *Config, force bool) error {
 		case readdressed > Spare:
 			return fmt.Errorf("%d voters of %s would change addresses at once, and commands could not find them: "+
 				"change one host's and restart it, or pass --force and restart each `muster up` by hand", readdressed, witness.GroupName(group))
-		case host > hostBefore || zone > max(zoneBefore, Slots-roster.Quorum):
+		case host > hostBefore || zone > max(zoneBefore, Slots-roster.Five.Quorum()):
 			return fmt.Errorf("%s would have %d voters on one host, and %d in one zone: "+
 				"choose another host, or pass --force", witness.GroupName(group), host, zone)
 		}

@@ -116,7 +116,7 @@ func (c *Config) MoveOne(name, to string, hosts []Host) ([]Relocation, error) {
 
 const (
 	// Spare is how many voters a group can lose.
-	Spare = Slots - roster.Quorum
+	Spare = roster.SpareSlots
 	// FewestDomains is how many hosts, or zones, a group needs to survive the loss of any one.
 	FewestDomains = (Slots + Spare - 1) / Spare
 )

@@ -31,7 +31,7 @@ func (x Crossing) Share(group int, zone string) int {
 	case !x.Has(zone):
 		return 0
 	case (zone == x.Second) == witness.Is(group):
-		return roster.Quorum
+		return roster.Five.Quorum()
 	}
 	return Spare
 }
@@ -97,8 +97,8 @@ func (o Options) Crossing() Crossing {
 	}
 	hostsLacking := func(x Crossing) []int {
 		return []int{
-			max(roster.Quorum-zones[x.First], 0) + max(Spare-zones[x.Second], 0),
-			max(roster.Quorum-witnessZones[x.Second], 0) + max(Spare-witnessZones[x.First], 0),
+			max(roster.Five.Quorum()-zones[x.First], 0) + max(Spare-zones[x.Second], 0),
+			max(roster.Five.Quorum()-witnessZones[x.Second], 0) + max(Spare-witnessZones[x.First], 0),
 		}
 	}
 	if other := (Crossing{x.Second, x.First}); slices.Compare(hostsLacking(other), hostsLacking(x)) < 0 {
@@ -153,7 +153,7 @@ func (c *Config) majorityZone(group int) (zone string, voters int) {
 	for _, addr := range c.row(group) {
 		z := c.HostAt(addr).Zone
 		in[z]++
-		if in[z] >= roster.Quorum {
+		if in[z] >= roster.Five.Quorum() {
 			zone, voters = z, in[z]
 		}
 	}
@@ -166,7 +166,7 @@ func (c *Config) crossedAt(group int) string {
 		return ""
 	}
 	near, voters := c.majorityZone(group)
-	if voters != roster.Quorum || slices.ContainsFunc(c.WitnessesOf(group), func(w int) bool {
+	if voters != roster.Five.Quorum() || slices.ContainsFunc(c.WitnessesOf(group), func(w int) bool {
 		zone, _ := c.majorityZone(witness.Group(w))
 		return zone == near
 	}) {
@@ -235,7 +235,7 @@ func (c *Config) PinnedZone(v Voter) string {
 	switch {
 	case len(c.PodZones) == 0:
 		return ""
-	case (v.Slot < roster.Quorum) == witness.Is(v.Group):
+	case (v.Slot < roster.Five.Quorum()) == witness.Is(v.Group):
 		return c.PodZones[1]
 	}
 	return c.PodZones[0]

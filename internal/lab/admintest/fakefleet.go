@@ -107,7 +107,7 @@ func (f *Fleet) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (f *Fleet) Status(v fleet.Voter) *adminapi.Status {
 	s := Healthy()[v.Slot].Status
-	for slot := range s.Roster.Seats {
+	for slot := range s.Roster.Seats.All() {
 		s.Roster.Seats[slot].Voter.Addr = f.Config.Addr(v.Group, slot)
 	}
 	s.Fleet, s.Group, s.Self.Addr, s.Layout, s.FeatureLevel = f.Config.Name, v.Group, f.Config.Addr(v.Group, v.Slot), f.layout, session.NewestLevel
@@ -159,7 +159,7 @@ func (f *Fleet) obey(move *keyspace.Move) keyspace.Stage {
 	return keyspace.Dropped
 }
 
-var Homes = [fleet.Slots]string{"db0:7000", "db1:7000", "db2:7000", "db3:7000", "db4:7000"}
+var Homes = []string{"db0:7000", "db1:7000", "db2:7000", "db3:7000", "db4:7000"}
 
 // Healthy returns the answers of a group led by slot 0.
 func Healthy() (answers []admin.Answer) {

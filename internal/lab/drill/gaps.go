@@ -54,7 +54,7 @@ func (s *stage) startWriters() *writers {
 	names := s.Config.Peers(0)
 	trust, password, err := s.Config.ClientCredentials(fleet.HostOf(names[0]))
 	s.must(err)
-	c, err := client.Dial(s.ctx, client.Options{Addrs: names[:], TLS: trust, Password: password})
+	c, err := client.Dial(s.ctx, client.Options{Addrs: names, TLS: trust, Password: password})
 	s.must(err)
 	ctx, cancel := context.WithCancel(s.ctx)
 	var running sync.WaitGroup

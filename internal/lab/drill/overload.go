@@ -43,7 +43,7 @@ func (s *stage) overload(g group, fault func()) {
 	var crowd *recorder.Crowd
 	s.Await("the crowd has connected", func() (err error) {
 		homes := s.Config.Peers(g[0].Group)
-		crowd, err = s.recorder.NewCrowd(s.ctx, g[0].Group, homes[:])
+		crowd, err = s.recorder.NewCrowd(s.ctx, g[0].Group, homes)
 		return err
 	})
 	calling, stop := context.WithCancel(s.ctx)

@@ -35,7 +35,7 @@ func TestPeerMessages(t *testing.T) {
 	fmt.Fprintf(&text, "%x\n", message.Append(nil, m))
 	for kind := 1; kind < 256; kind++ {
 		blank := append(append([]byte{byte(kind)}, make([]byte, messageHeader-1)...), "{}"...)
-		m, err := message.Parse(blank)
+		m, err := message.Parse(blank, roster.Five)
 		if errors.Is(err, message.ErrUnknownKind) {
 			continue
 		}
@@ -48,7 +48,7 @@ func TestPeerMessages(t *testing.T) {
 		if hasData {
 			fmt.Fprintf(&text, "and after a newline: %x\n", data)
 		}
-		if parsed, err := message.Parse(wire); err != nil || !bytes.Equal(message.Append(nil, parsed), wire) {
+		if parsed, err := message.Parse(wire, roster.Five); err != nil || !bytes.Equal(message.Append(nil, parsed), wire) {
 			t.Errorf("kind %d loses something on the wire: %v", kind, err)
 		}
 	}

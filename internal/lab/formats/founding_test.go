@@ -12,8 +12,8 @@ import (
 
 func TestAFoundingAsAnEntry(t *testing.T) {
 	r := replica.New(0)
-	var voters [roster.Slots]roster.Occupant
-	for slot := range voters {
+	var voters roster.BySlot[roster.Occupant]
+	for slot := range roster.DataSlots {
 		voters[slot].Process = roster.Process{Slot: slot, Addr: fmt.Sprint("host:", slot), Boot: roster.BootKey{1}}
 	}
 	r.Found(roster.FoundingID{2}, 3, false, voters, time.UnixMicro(4))

@@ -45,7 +45,7 @@ type adversary struct {
 	// allies attack the group's witnesses.
 	allies []*adversary
 
-	backups       [roster.Slots][]*Directory
+	backups       [roster.DataSlots][]*Directory
 	blackoutUntil time.Duration
 }
 
@@ -103,7 +103,7 @@ func newAdversary(w *World) *adversary {
 		aimed: pick(r, 0, 0.01, 0.05), midCall: pick(r, 0, 0.0003, 0.002),
 		loss: pick(r, 0, 0, 0.01, 0.1), repeat: pick(r, 0, 0.02), late: pick(r, 0, 0.005, 0.05), lateCall: pick(r, 0, 0, 0.05, 0.3),
 		lies: pick(r, 0, 0, 0.3), reckless: r.chance(0.15), harmless: r.chance(0.15), keepsZombies: r.chance(0.3),
-		namesakes: pick(r, 0, 0.5, 1, 1), newIPs: pick(r, 0, 0.5, 1), lateNames: pick(r, 0, 0.3, 1), natted: r.IntN(2 * roster.Slots),
+		namesakes: pick(r, 0, 0.5, 1, 1), newIPs: pick(r, 0, 0.5, 1), lateNames: pick(r, 0, 0.3, 1), natted: r.IntN(2 * roster.DataSlots),
 	}
 	for len(m.menu) == 0 {
 		for i := range faults {
@@ -177,7 +177,7 @@ func (m *adversary) strike(p *Process) bool {
 	if !p.up() || f.spoils > 0 && !m.maySpoil(p.Slot, p.Slot+f.spoils-1) {
 		return false
 	}
-	if m.ManualRollCall && f.deadly && m.seatedVoters() <= roster.Quorum+1 && m.rng.chance(0.8) {
+	if m.ManualRollCall && f.deadly && m.seatedVoters() <= roster.Five.Quorum()+1 && m.rng.chance(0.8) {
 		return false // with no roll calls, a lost majority ends the interesting part of a run
 	}
 	m.note(p, "fault: "+f.name)
@@ -188,7 +188,7 @@ func (m *adversary) strike(p *Process) bool {
 // maySpoil reports whether two slots, or one named twice, may be made unsound.
 func (m *adversary) maySpoil(a, b int) bool {
 	const crowd = 4
-	unsound := m.Unsound(a, b%roster.Slots)
+	unsound := m.Unsound(a, b%roster.DataSlots)
 	switch {
 	case len(m.inSlot(a)) >= crowd:
 		return false
@@ -220,7 +220,7 @@ func (m *adversary) seatedVoters() int {
 
 // maintain is an operator who repairs slots now and then, so that they can be made unsound again.
 func (m *adversary) maintain() {
-	slot := m.rng.IntN(roster.Slots)
+	slot := m.rng.IntN(roster.DataSlots)
 	if m.rng.chance(0.7) && !m.keepsZombies {
 		m.keepOne(slot)
 	}

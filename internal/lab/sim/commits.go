@@ -23,7 +23,7 @@ const digestEvery = 16
 type committed struct {
 	term   uint64
 	data   []byte
-	seats  *[roster.Slots]roster.Seat
+	seats  *roster.BySlot[roster.Seat]
 	digest uint32
 	change bool // a configuration entry
 	// inherited is what a founder's log had here, if nobody had applied it.
@@ -63,7 +63,7 @@ func (r *referee) commitLate(p *Process, e voter.Event, c *committed) {
 	same := c.inherited.GetTerm() == e.Term && bytes.Equal(c.inherited.GetData(), data)
 	r.require(same, "fork", "%v applied entry %d of term %d, and the next era went on from one of term %d", p, index, e.Term, c.inherited.GetTerm())
 	slots := r.durableOn(e.Roster, data)
-	r.require(slots >= roster.Quorum, "thin-commit", "%v applied entry %d, which its era's incarnations of only %d slots have synced", p, index, slots)
+	r.require(slots >= roster.Five.Quorum(), "thin-commit", "%v applied entry %d, which its era's incarnations of only %d slots have synced", p, index, slots)
 	c.term, c.data = e.Term, data
 	r.world.note(p, "roll call: the older era applied what the newer had inherited")
 }
@@ -108,7 +108,7 @@ func (r *referee) enterEra(p *Process, era uint64) {
 func (r *referee) commit(p *Process, e voter.Event) {
 	data, index := e.Entry.GetData(), e.Entry.GetIndex()
 	slots := r.durableOn(&r.roster, data)
-	r.require(slots >= roster.Quorum, "thin-commit", "%v applied entry %d, which the current incarnations of only %d slots have synced", p, index, slots)
+	r.require(slots >= roster.Five.Quorum(), "thin-commit", "%v applied entry %d, which the current incarnations of only %d slots have synced", p, index, slots)
 	if e.Entry.GetType() == pb.EntryNormal && len(data) > 0 {
 		r.checkProposer(p, e)
 		if r.world.fleet == nil {
@@ -158,12 +158,12 @@ func (r *referee) durableOn(members *roster.Roster, data []byte) (slots int) {
 	const recent = 4 << 10 // nearly always enough, and much quicker
 	for _, window := range [...]int{recent, 1 << 30} {
 		slots = 0
-		for _, seat := range members.Seats {
+		for _, seat := range members.Seats.All() {
 			if key := r.keys[seat.Voter.Boot]; key != nil && bytes.Contains(key.synced[max(0, len(key.synced)-window):], data) {
 				slots++
 			}
 		}
-		if slots >= roster.Quorum {
+		if slots >= roster.Five.Quorum() {
 			break
 		}
 	}

@@ -104,7 +104,7 @@ func TestAnAutomaticRollCallInstallsNoInventedLog(t *testing.T) {
 
 		thief := newThief(4, term, four...)
 		prepare := &message.Prepare{Nonce: 1, Ballot: evidence.Ballot{Term: term}, Witnessed: w.witnessed()}
-		for slot, seat := range thief.roster.Seats {
+		for slot, seat := range thief.roster.Seats.All() {
 			prepare.Promisers[slot] = seat.Voter.Process
 		}
 		for _, p := range four {

@@ -162,7 +162,7 @@ func (f *Fleet) committed(p *Process, sessions *session.Store) {
 }
 
 // BackUp copies the directories of a group's five slots.
-func (w *World) BackUp() (dirs [roster.Slots]*Directory) {
+func (w *World) BackUp() (dirs [roster.DataSlots]*Directory) {
 	for slot := range dirs {
 		dirs[slot] = w.inSlot(slot)[0].Dir.Copy()
 	}
@@ -171,13 +171,13 @@ func (w *World) BackUp() (dirs [roster.Slots]*Directory) {
 
 // Disaster destroys a group, starts it on backups, or on empty disks where there are none,
 // and recovers it. Clients may lose data by that. Hash slots must still have one owner each.
-func (f *Fleet) Disaster(w *World, backups [roster.Slots]*Directory) {
+func (f *Fleet) Disaster(w *World, backups [roster.DataSlots]*Directory) {
 	f.Destroy(w, backups)
 	f.Recover(w)
 }
 
 // Destroy is the first half of a Disaster. The group stays latched.
-func (f *Fleet) Destroy(w *World, backups [roster.Slots]*Directory) {
+func (f *Fleet) Destroy(w *World, backups [roster.DataSlots]*Directory) {
 	delete(f.carriers, w)
 	w.expectLoss()
 	w.excuse()

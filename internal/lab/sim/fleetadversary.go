@@ -42,7 +42,7 @@ func RandomMoves(w *World) {
 	victims := slices.Clone(f.Groups)
 	f.rng.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
 	victims = victims[:pick(f.rng, 1, len(victims))]
-	backups := make([][roster.Slots]*Directory, len(victims))
+	backups := make([][roster.DataSlots]*Directory, len(victims))
 	for i, w := range victims {
 		if f.rng.chance(0.7) {
 			backups[i] = w.BackUp()

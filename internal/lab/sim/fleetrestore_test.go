@@ -61,7 +61,7 @@ func TestRandomRestores(t *testing.T) {
 		var saved []session.Op
 		strike := func() {
 			if g := pick(w.rng, f.Groups...); w.rng.chance(0.02) {
-				w.After(w.rng.upTo(40*ms), func() { restartAll(g.Processes()[:1+w.rng.IntN(roster.Slots)]) })
+				w.After(w.rng.upTo(40*ms), func() { restartAll(g.Processes()[:1+w.rng.IntN(roster.DataSlots)]) })
 			}
 		}
 		confirmed, finished := "", false

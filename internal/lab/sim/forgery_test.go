@@ -24,7 +24,7 @@ import (
 // ballotFor returns a well-formed ballot of one real process and four invented ones.
 func ballotFor(p *Process, term uint64) evidence.Ballot {
 	b := evidence.Ballot{Term: term}
-	for slot, seat := range newThief(0, 1, p).roster.Seats {
+	for slot, seat := range newThief(0, 1, p).roster.Seats.All() {
 		b.Promisers[slot] = seat.Voter.Process
 	}
 	return b
@@ -43,7 +43,7 @@ func TestOneCertificateCannotUseUpTheTerms(t *testing.T) {
 			restart(&a, &b, &c, &d, &e)
 			w.Run(second)
 			for _, p := range w.Processes() {
-				newThief((p.Slot+1)%roster.Slots, 1).tell(p, &message.Prepare{Ballot: ballotFor(p, term(w))})
+				newThief((p.Slot+1)%roster.DataSlots, 1).tell(p, &message.Prepare{Ballot: ballotFor(p, term(w))})
 			}
 			w.Run(second)
 			surveys.Lift()
@@ -69,7 +69,7 @@ func TestAnOrderThatAThiefPlannedCannotUseUpTheTerms(t *testing.T) {
 		for _, p := range w.Processes() {
 			order := orders.Order{Kind: orders.Recover, Fleet: fleetName, Ballot: ballotFor(p, evidence.ImpossibleTerm-100)}
 			order.Sign(operatorKey)
-			newThief((p.Slot+1)%roster.Slots, 1).tell(p, &message.Prepare{Ballot: order.Ballot, Order: &order})
+			newThief((p.Slot+1)%roster.DataSlots, 1).tell(p, &message.Prepare{Ballot: order.Ballot, Order: &order})
 		}
 		w.Run(second)
 		surveys.Lift()
@@ -81,7 +81,7 @@ func TestAnOrderThatAThiefPlannedCannotUseUpTheTerms(t *testing.T) {
 // Such a manifest is on the disk of any voter that a thief reached before this build.
 func TestABallotThatAnOlderBuildStoredUncheckedIsIgnored(t *testing.T) {
 	for name, spoil := range map[string]func(*evidence.Ballot){
-		"no such slot":  func(b *evidence.Ballot) { b.Promisers[3].Slot = roster.Slots },
+		"no such slot":  func(b *evidence.Ballot) { b.Promisers[3].Slot = roster.DataSlots },
 		"the last term": func(b *evidence.Ballot) { b.Term = math.MaxUint64 },
 	} {
 		variant(t, name, func(w *World) {
@@ -129,7 +129,7 @@ func FuzzAThiefsMessages(f *testing.F) {
 		_, err := Play(Options{Seed: seed}, func(w *World) {
 			a, b, c, d, e := serving(w)
 			w.Excuse()
-			thief = forger{w: w, self: newThief(w.rng.IntN(roster.Slots), 1).Process, often: pick(w.rng, 0.02, 0.1, 0.5)}
+			thief = forger{w: w, self: newThief(w.rng.IntN(roster.DataSlots), 1).Process, often: pick(w.rng, 0.02, 0.1, 0.5)}
 			w.Catch(thief.overhear)
 			all := []**Process{&a, &b, &c, &d, &e}
 			for range 4 {
@@ -170,7 +170,7 @@ func (f *forger) overhear(p Packet) (caught bool) {
 
 func (f *forger) forge(p Packet) {
 	rng := f.w.rng
-	m, err := message.Parse(message.Append(nil, p.Message)) // a deep copy
+	m, err := message.Parse(message.Append(nil, p.Message), roster.Five) // a deep copy
 	if err != nil {
 		panic(fmt.Sprintf("a voter has sent a %T that does not parse: %v", p.Body, err))
 	}
@@ -199,7 +199,7 @@ func (f *forger) forge(p Packet) {
 	if raft, ok := m.Body.(*message.Raft); ok && raft.Message == nil {
 		return
 	}
-	m, err = message.Parse(message.Append(nil, m))
+	m, err = message.Parse(message.Append(nil, m), roster.Five)
 	if err == nil {
 		m.From = from
 		Packet{To: pick(rng, p.To, p.To, p.From, pick(rng, f.w.processes...)), Message: m}.deliver()
@@ -261,7 +261,7 @@ func TestALogWithATermAboveTheCeilingIsRefusedByName(t *testing.T) {
 		term := evidence.TermCeiling(epoch.Add(century / 2))
 		for _, p := range w.Processes() {
 			p.clock.wall = century
-			newThief((p.Slot+1)%roster.Slots, 1).tell(p, &message.Prepare{Ballot: ballotFor(p, term)})
+			newThief((p.Slot+1)%roster.DataSlots, 1).tell(p, &message.Prepare{Ballot: ballotFor(p, term)})
 		}
 		w.Run(second)
 		surveys.Lift()

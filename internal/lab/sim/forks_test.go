@@ -43,7 +43,7 @@ func forkTheSource(f *Fleet) (older, better []rescue.Copy) {
 	return older, better
 }
 
-func latchOn(f *Fleet, w *World, disks [roster.Slots]*Directory) {
+func latchOn(f *Fleet, w *World, disks [roster.DataSlots]*Directory) {
 	f.Destroy(w, disks)
 	staysLatched(w)
 }

@@ -18,7 +18,7 @@ import (
 var operatorKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // Boot starts a process in each slot, on an empty directory.
-func (w *World) Boot() (five [roster.Slots]*Process) {
+func (w *World) Boot() (five [roster.DataSlots]*Process) {
 	w.chooseKind()
 	for slot := range five {
 		at := Place{Slot: slot, Dir: w.NewDirectory(), addr: homeAddr(slot), bound: boundAddr(w.newName()), socket: &socket{}}

@@ -305,7 +305,7 @@ func TestTwoHandoffsAtOnceLeaveOneSlotVacantAtATime(t *testing.T) {
 		restart(&b, &c)
 		w.Throughout(3*second, "four slots have a voter", func() bool {
 			voters, _ := w.Roster().Members()
-			return len(voters) >= roster.Slots-1
+			return len(voters) >= roster.DataSlots-1
 		})
 		seated(w, b, c)
 	})

@@ -46,7 +46,7 @@ func mendWitnesses(w *World) {
 }
 
 // recoverOn is [Fleet.Disaster], but it never ends the witnesses' faults.
-func recoverOn(f *Fleet, w *World, backups [roster.Slots]*Directory) {
+func recoverOn(f *Fleet, w *World, backups [roster.DataSlots]*Directory) {
 	f.Destroy(w, backups)
 	recoverGroup(w, w.processes[0])
 }
@@ -72,7 +72,7 @@ func TestARollbackOfAStepThatNoRecordHasLosesNoSession(t *testing.T) {
 			}
 			t.Run(step+", "+meanwhile, func(t *testing.T) {
 				ownersScenario(t, 2, func(f *Fleet, kept func()) {
-					early := [][roster.Slots]*Directory{f.Groups[0].BackUp(), f.Groups[1].BackUp()}
+					early := [][roster.DataSlots]*Directory{f.Groups[0].BackUp(), f.Groups[1].BackUp()}
 					m := f.Sign(1, ue)
 					w, backups := holdStep(f, m, step)
 					switch other := f.Groups[1-w.group]; meanwhile {

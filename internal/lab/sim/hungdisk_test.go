@@ -111,7 +111,7 @@ func TestAPromiserWhoseDiskStalledAndIsNowFullDoesNotKeepWaiting(t *testing.T) {
 		w.Await("it is making its promise", func() bool { return e.drive.before == nil })
 		w.Run(100 * ms)
 		restart(&a, &b, &c, &d) // so that none tells it that it has given up
-		w.Await("it has promised", func() bool { return w.Count("roll call: promise made") >= 2*roster.Slots })
+		w.Await("it has promised", func() bool { return w.Count("roll call: promise made") >= 2*roster.DataSlots })
 		e.Dir.Tighten(0)
 		surveys.Lift()
 		w.Require("it asks for space within a minute", w.Within(time.Minute, e.AsksForSpace))

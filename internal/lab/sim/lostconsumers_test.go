@@ -35,7 +35,7 @@ func TestARecoverTellsJustTheConsumersThatItHasLost(t *testing.T) {
 	for _, disks := range []string{"old", "empty"} {
 		t.Run(disks, func(t *testing.T) {
 			ownersScenario(t, 1, func(f *Fleet, _ func()) {
-				var before [roster.Slots]*Directory
+				var before [roster.DataSlots]*Directory
 				if disks == "old" {
 					before = f.BackUp()
 				}

@@ -54,7 +54,7 @@ func TestABallotThatMayHaveAQuorumIsNotLostAmongHundreds(t *testing.T) {
 		variant(t, name, func(w *World) {
 			a, b, c, d, e := serving(w)
 			ballots := failedRollCalls(w, a, b, c, d, e)
-			for slot := range roster.Quorum {
+			for slot := range roster.Five.Quorum() {
 				ballots[place].Promisers[slot] = roster.Process{Slot: slot, Boot: roster.BootKey{2, byte(slot)}, Addr: "far:7000", Bound: "192.0.2.1:7000"}
 			}
 			kill(a, b, c, d, e)

@@ -152,7 +152,7 @@ func TestAMoveSurvivesAPowerCutOfAWholeGroupAtEachStep(t *testing.T) {
 // The group goes back to an earlier step of the move, or to before the order, or to nothing.
 func TestRecoverOnEitherSideAtEachStepLeavesOneOwner(t *testing.T) {
 	atEachStep(t, func(f *Fleet, step int, side *World) {
-		var backups [roster.Slots]*Directory
+		var backups [roster.DataSlots]*Directory
 		advanceTo := stepper(f, f.Sign(1, everything))
 		if f.rng.chance(0.8) {
 			advanceTo(f.rng.IntN(step/2+1) * 2)

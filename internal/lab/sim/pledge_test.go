@@ -19,7 +19,7 @@ func loseRecordsAcrossAMove(f *Fleet, lost []*Witness) {
 	older := f.Groups[0].BackUp()
 	moveTo(f, 1)
 	f.Run(second)
-	for group, disks := range [][roster.Slots]*Directory{older, f.Groups[1].BackUp()} {
+	for group, disks := range [][roster.DataSlots]*Directory{older, f.Groups[1].BackUp()} {
 		f.Destroy(f.Groups[group], disks)
 	}
 	f.Witnesses[1].mend()
@@ -138,7 +138,7 @@ func TestAKilledRecoversPledgeCostsBetterDisksNoSession(t *testing.T) {
 	for name, pledged := range map[string][2]int{"the source's": {0, 1}, "the target's": {1, 2}, "both": {0, 2}} {
 		t.Run(name, func(t *testing.T) {
 			ownersScenario(t, 2, func(f *Fleet, kept func()) {
-				var better [][roster.Slots]*Directory
+				var better [][roster.DataSlots]*Directory
 				rollBackAcross(f, func() {
 					moveTo(f, 1)
 					f.Run(second)

@@ -34,7 +34,7 @@ func ownersScenario(t *testing.T, groups int, script func(f *Fleet, kept func())
 }
 
 var (
-	noDisks [roster.Slots]*Directory
+	noDisks [roster.DataSlots]*Directory
 	ue      = hashSlotOf([]byte("ue"))
 	beside  = keyspace.Range{First: ue.First + 1, Last: ue.First + 1}
 )
@@ -81,7 +81,7 @@ func TestEveryRollbackAcrossTwoMovesKeepsTheOwnerAndListsWhatIsLost(t *testing.T
 		moments := [groups]int{n / 9, n / 3 % 3, n % 3}
 		t.Run(fmt.Sprint(moments), func(t *testing.T) {
 			ownersScenario(t, groups, func(f *Fleet, _ func()) {
-				backups := map[*World][roster.Slots]*Directory{}
+				backups := map[*World][roster.DataSlots]*Directory{}
 				var rolledBack []*World
 				for moment := range latest {
 					for group, w := range f.Groups {
@@ -247,7 +247,7 @@ func TestAFrozenHashSlotIsSentAgainByItsRecoveredSource(t *testing.T) {
 	for _, disks := range []string{"before the freeze", "after the freeze", "empty"} {
 		t.Run(disks, func(t *testing.T) {
 			ownersScenario(t, 2, func(f *Fleet, kept func()) {
-				backups := map[string][roster.Slots]*Directory{"before the freeze": f.BackUp()}
+				backups := map[string][roster.DataSlots]*Directory{"before the freeze": f.BackUp()}
 				lost := f.Do(create(f.World, "{ue}later")).Fence
 				freeze(f, "ue")
 				f.Run(second)
@@ -477,7 +477,7 @@ func TestARecordLeftWithAFormerWitnessHoldsUpNoRecovery(t *testing.T) {
 // Each group goes back to an earlier step, or to nothing, and the side is recovered while the other is still silent.
 func TestRecoverOnBothSidesAtEachStepLeavesOneOwner(t *testing.T) {
 	atEachStep(t, func(f *Fleet, step int, side *World) {
-		var backups [2][roster.Slots]*Directory
+		var backups [2][roster.DataSlots]*Directory
 		advanceTo, backedUpAt := stepper(f, f.Sign(1, everything)), [2]int{f.rng.IntN(step + 2), f.rng.IntN(step + 2)}
 		for earlier := range step + 1 {
 			advanceTo(earlier)

@@ -13,7 +13,7 @@ import (
 
 // rollBackAcross makes some moves, and then puts every group back to before them.
 func rollBackAcross(f *Fleet, moves func()) {
-	var before [][roster.Slots]*Directory
+	var before [][roster.DataSlots]*Directory
 	for _, w := range f.Groups {
 		before = append(before, w.BackUp())
 	}
@@ -140,7 +140,7 @@ func requireLapsed(f *Fleet, part *rescue.GroupPlan) {
 
 func TestNoTargetGivesUpAHashSlotThatItsSourceHasNotFrozenAgain(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, _ func()) {
-		var better [roster.Slots]*Directory
+		var better [roster.DataSlots]*Directory
 		rollBackAcross(f, func() { moveTo(f, 1); f.Run(second); better = f.BackUp() })
 		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
 		f.Disaster(f.Groups[0], better)
@@ -197,7 +197,7 @@ func TestARollbackAcrossAMoveThereAndBackKeepsItsSessions(t *testing.T) {
 
 func TestOnlyTheLatestCopyOfAHashSlotIsSentAgain(t *testing.T) {
 	ownersScenario(t, 3, func(f *Fleet, _ func()) {
-		disks := [3][roster.Slots]*Directory{0: f.BackUp(), 2: f.Groups[2].BackUp()}
+		disks := [3][roster.DataSlots]*Directory{0: f.BackUp(), 2: f.Groups[2].BackUp()}
 		moveTo(f, 1)
 		kept := save(f.Groups[1], "{ue}later")
 		f.Run(second)
@@ -251,7 +251,7 @@ func TestNoMoveIsMadeAgainIntoAGroupThatHasNoRoom(t *testing.T) {
 // Two commands have planned from different disks of the group in between.
 func TestTwoSourcesThatSendOneEpochLeaveOneOwnerAndNoParcel(t *testing.T) {
 	ownersScenario(t, 3, func(f *Fleet, kept func()) {
-		var later [roster.Slots]*Directory
+		var later [roster.DataSlots]*Directory
 		rollBackAcross(f, func() { moveTo(f, 1); f.Run(second); later = f.Groups[1].BackUp(); moveTo(f, 2) })
 		first := rescue.NewPlan(f.operator(), examineAll(f), false)
 		f.Destroy(f.Groups[1], later)
@@ -275,7 +275,7 @@ func TestAStoppedGroupWithSoundDisksCostsNoOlderCopy(t *testing.T) {
 		f.Run(5 * second)
 		between := f.Groups[1].BackUp()
 		clear(between[2:])
-		for group, disks := range [][roster.Slots]*Directory{first, between, last} {
+		for group, disks := range [][roster.DataSlots]*Directory{first, between, last} {
 			f.Destroy(f.Groups[group], disks)
 		}
 		for _, w := range f.Groups {
@@ -292,7 +292,7 @@ func TestExchangesThatAreCutShortLeaveTrueDeeds(t *testing.T) {
 	trialScenario(t, func(w *World) {
 		f := NewFleet(w, 3, 3)
 		f.FormAll()
-		var better [3][roster.Slots]*Directory
+		var better [3][roster.DataSlots]*Directory
 		rollBackAcross(f, func() {
 			for source := range 3 {
 				for step := 1; step <= 2; step++ {

@@ -72,7 +72,7 @@ func TestAFleetShrinksAndGrowsAgainOnAnyDisks(t *testing.T) {
 				f.Resize(1).Succeed()
 				f.Await("the retired group stops", func() bool { return w.Leader() == nil })
 				f.Do(session.Op{Kind: session.Delete, Key: []byte("ue"), Fence: f.Do(get("ue")).Fence})
-				f.Destroy(w, map[string][roster.Slots]*Directory{"its last": w.BackUp(), "older": older}[disks])
+				f.Destroy(w, map[string][roster.DataSlots]*Directory{"its last": w.BackUp(), "older": older}[disks])
 
 				holdAt(f.Resize(2), func(s moves.Step) bool { return s.Transfer != nil })
 				replay()

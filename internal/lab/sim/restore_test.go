@@ -46,7 +46,7 @@ func backedUp(w *World) (five []*Process, r *restorer) {
 
 // order returns an order of the latest plan, for whichever processes run now.
 func (r *restorer) order(coordinator int) orders.Order {
-	var five [roster.Slots]roster.Process
+	var five roster.BySlot[roster.Process]
 	var term uint64
 	for _, p := range r.w.processes {
 		five[p.Slot], term = p.self, max(term, p.Status().Term)

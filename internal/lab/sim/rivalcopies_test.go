@@ -12,7 +12,7 @@ import (
 )
 
 // trialOf recovers group 0 on some disks, and saves that log.
-func trialOf(f *Fleet, disks [roster.Slots]*Directory) []rescue.Copy {
+func trialOf(f *Fleet, disks [roster.DataSlots]*Directory) []rescue.Copy {
 	latchOn(f, f.World, disks)
 	f.Recover(f.World)
 	f.Await("the source serves", f.allReady)

@@ -32,7 +32,7 @@ func TestFiveDisksThatHaveBeenMixedUpAreNotANewGroup(t *testing.T) {
 		serving(w)
 		kept, was := save(w, "session"), w.Processes()
 		for slot, p := range was {
-			p.RestartOn(was[(slot+1)%roster.Slots].Dir)
+			p.RestartOn(was[(slot+1)%roster.DataSlots].Dir)
 		}
 		latched(w, w.Processes()[0], "foreign storage")
 		for slot, p := range w.Processes() {
@@ -226,7 +226,7 @@ func TestPromisesFromTheDeadFoundNoEra(t *testing.T) {
 		w.Timing.Promise = time.Hour // as if the coordinator were very slow
 		serving(w)
 		at := coordinatorOf(w, 5)
-		slot := func(i int) *Process { return w.inSlot((at + i) % roster.Slots)[0] }
+		slot := func(i int) *Process { return w.inSlot((at + i) % roster.DataSlots)[0] }
 		coordinator, a, b, c, d := slot(0), slot(1), slot(2), slot(3), slot(4)
 
 		onlyCoordinator(w, coordinator.Slot)
@@ -396,7 +396,7 @@ func TestCoordinatorsNeverChooseTheSameTerm(t *testing.T) {
 		restart(&a, &b, &c, &d, &e)
 		w.Run(20 * second)
 		w.Require("each term is its coordinator's slot, modulo five", len(promises.Caught) > 0 && !slices.ContainsFunc(promises.Caught, func(p Packet) bool {
-			return p.Body.(*message.Prepare).Term%roster.Slots != uint64(p.From.Slot)
+			return p.Body.(*message.Prepare).Term%roster.DataSlots != uint64(p.From.Slot)
 		}))
 	})
 }

@@ -104,7 +104,7 @@ func TestNoPlanGivesUpACopyWithoutSayingSo(t *testing.T) {
 
 func TestASalvageTakesTheLatestCopy(t *testing.T) {
 	ownersScenario(t, 3, func(f *Fleet, _ func()) {
-		disks := [3][roster.Slots]*Directory{0: f.BackUp(), 2: f.Groups[2].BackUp()}
+		disks := [3][roster.DataSlots]*Directory{0: f.BackUp(), 2: f.Groups[2].BackUp()}
 		moveTo(f, 1)
 		save(f.Groups[1], "{ue}later")
 		f.Run(second)
@@ -201,7 +201,7 @@ func TestAnInterruptedExchangeLosesNothingThoughItsFirstGroupStopsAgain(t *testi
 
 func TestAHashSlotHasOneOwnerThoughAnExchangeIsCutShortByBetterDisks(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, _ func()) {
-		var better [roster.Slots]*Directory
+		var better [roster.DataSlots]*Directory
 		keepsBothSides := rollBackAnExchange(f, func() { f.Run(second); better = f.Groups[1].BackUp() })
 		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
 		awaitPart(f, plan, plan.Stages[0][0])
@@ -252,7 +252,7 @@ func TestASavedLogGoesBeforeTheParcelOfASourceThatWasRecoveredOnLess(t *testing.
 				rollBackAcross(f, func() { moveTo(f, 1) })
 				saved := f.Salvage(examineAll(f).Found[0])
 				if disks != "the same" {
-					f.Destroy(f.World, map[string][roster.Slots]*Directory{"older": older}[disks])
+					f.Destroy(f.World, map[string][roster.DataSlots]*Directory{"older": older}[disks])
 					staysLatched(f.World)
 				}
 				f.Recover(f.World)

@@ -150,7 +150,9 @@ func onlyCoordinator(w *World, slot int) *Trap {
 }
 
 // coordinatorOf returns the slot that would call the roll with the term so far above the leader's.
-func coordinatorOf(w *World, above uint64) int { return int((w.referee.term + above) % roster.Slots) }
+func coordinatorOf(w *World, above uint64) int {
+	return int((w.referee.term + above) % roster.DataSlots)
+}
 
 // ask sends an op to one process, and waits for whatever it says.
 func ask(w *World, p *Process, op session.Op) (reply Reply) {

@@ -221,7 +221,7 @@ func sendSnapshot(w *World, thief, to *Process) {
 	w.referee.liar = true
 	for i, chunk := range []*message.Chunk{{Head: head}, {Data: view.Next(nil)}, {Last: true}} {
 		chunk.Transfer, chunk.Sequence = 1, i
-		if m, err := message.Parse(message.Append(nil, message.Message{Sender: thief.live, Receiver: to.live, Body: chunk})); err == nil {
+		if m, err := message.Parse(message.Append(nil, message.Message{Sender: thief.live, Receiver: to.live, Body: chunk}), roster.Five); err == nil {
 			m.From = thief.self
 			Packet{To: to, Message: m}.deliver()
 		}

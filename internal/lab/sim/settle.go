@@ -50,7 +50,7 @@ func (w *World) settleVoters() {
 }
 
 func (w *World) leaveFiveMended() {
-	for slot := range roster.Slots {
+	for slot := range roster.DataSlots {
 		w.keepOne(slot)
 	}
 	for _, p := range w.Processes() {

@@ -57,7 +57,7 @@ func (w *World) look() *admin.Group {
 			answers = append(answers, admin.Answer{Addr: p.knownAs(), Status: status})
 		}
 	}
-	return admin.GroupFromAnswers(w.group, [roster.Slots]string{}, answers)
+	return admin.GroupFromAnswers(w.group, make([]string, roster.DataSlots), answers)
 }
 
 func (w *World) lookAtFleet() (groups []*admin.Group) {

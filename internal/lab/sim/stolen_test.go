@@ -22,8 +22,8 @@ type thief struct {
 
 // newThief founds an era of invented voters, and of any real ones that are given.
 func newThief(slot int, era uint64, victims ...*Process) *thief {
-	var voters [roster.Slots]roster.Occupant
-	for s := range voters {
+	var voters roster.BySlot[roster.Occupant]
+	for s := range roster.DataSlots {
 		voters[s].Process = roster.Process{Slot: s, Boot: roster.BootKey{1, byte(s)}, Addr: "thief:7000", Bound: boundAddr(0)}
 		voters[s].Level = session.NewestLevel
 	}
@@ -160,7 +160,7 @@ func TestOneCertificateFoundsNoEraWithARestartingVoter(t *testing.T) {
 		era := w.Leader().Status().Term + 1
 		thief := newThief(1, era, c)
 		promise, found := &message.Prepare{Ballot: evidence.Ballot{Term: era}, Witnessed: w.witnessed()}, &message.BeginEra{Term: era}
-		for slot, seat := range thief.roster.Seats {
+		for slot, seat := range thief.roster.Seats.All() {
 			promise.Promisers[slot], found.Voters[slot] = seat.Voter.Process, seat.Voter
 		}
 		thief.tell(c, promise, &message.PromiseNotice{Term: era})

@@ -142,7 +142,7 @@ func TestALateRecoverStopsNoGroupWhoseWitnessHasReturned(t *testing.T) {
 		before := w.Roster().Seats
 		w.Require("the order is taken", w.Confirm(order.Kind, five[0], *plan) == nil)
 		w.Run(20 * second)
-		for slot, seat := range w.Roster().Seats {
+		for slot, seat := range w.Roster().Seats.All() {
 			w.Require("no voter has stopped", seat.Voter == before[slot].Voter && five[slot].Seated())
 		}
 		kept()

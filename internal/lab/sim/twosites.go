@@ -10,7 +10,7 @@ import (
 )
 
 // With Settings.TwoSites, a data group has its first three slots in the east, and each witness has those in the west.
-const easternSlots = roster.Quorum
+const easternSlots = roster.DataSlots - roster.SpareSlots
 
 func isWestern(p roster.Process) bool { return p.Slot >= easternSlots }
 

@@ -59,10 +59,10 @@ func RandomRivals(w *World) {
 	w.StartLoad(pick(w.rng, 100*ms, 300*ms))
 	m.begin()
 	for range 3 {
-		for slot := range roster.Slots {
+		for slot := range roster.DataSlots {
 			w.keepOne(slot)
 		}
-		w.Within(10*second, func() bool { return m.seatedVoters() == roster.Slots })
+		w.Within(10*second, func() bool { return m.seatedVoters() == roster.DataSlots })
 		w.Run(w.rng.upTo(second))
 		m.cloneGroup(nil)
 		w.Run(3*second + w.rng.upTo(8*second))
@@ -114,7 +114,7 @@ func (m *adversary) backUpAll() {
 
 // several returns a process in each of three to five slots.
 func (m *adversary) several() (chosen []*Process) {
-	for _, slot := range m.rng.Perm(roster.Slots)[:pick(m.rng, 3, 4, 5, 5)] {
+	for _, slot := range m.rng.Perm(roster.DataSlots)[:pick(m.rng, 3, 4, 5, 5)] {
 		chosen = append(chosen, pick(m.rng, m.inSlot(slot)...))
 	}
 	return chosen
@@ -182,7 +182,7 @@ func (m *adversary) silence(some []*Process, length time.Duration) {
 func (m *adversary) loseZone(victim *Process) {
 	length := m.rng.span(second, 8*second)
 	for _, p := range m.Processes() {
-		if p.Slot == victim.Slot || p.Slot == (victim.Slot+1)%roster.Slots {
+		if p.Slot == victim.Slot || p.Slot == (victim.Slot+1)%roster.DataSlots {
 			p.Pause()
 			m.After(length, p.Resume)
 		} else if m.rng.chance(0.7) {

@@ -254,7 +254,7 @@ func (x *Witness) timeReceipts(to *Process, reply *witness.Reply) {
 	case x.HidesReceipts:
 		reply.Quiet = witness.Never
 	default:
-		reply.LinkedQuiet = slices.Repeat([]time.Duration{witness.Never}, roster.Slots)
+		reply.LinkedQuiet = slices.Repeat([]time.Duration{witness.Never}, roster.DataSlots)
 		for p, at := range x.receiptAt {
 			if p.world == to.world && (!p.dead || p.vanished) {
 				reply.LinkedQuiet[p.Slot] = min(reply.LinkedQuiet[p.Slot], x.now-at)

@@ -10,7 +10,7 @@ const witnessRolledBack = "witness: is rolled back"
 
 // backUpWitnesses copies their disks, and returns a call that restarts them on the copies.
 func backUpWitnesses(witnesses []*Witness) (goBack func()) {
-	var backups [][roster.Slots]*Directory
+	var backups [][roster.DataSlots]*Directory
 	for _, x := range witnesses {
 		backups = append(backups, x.BackUp())
 	}

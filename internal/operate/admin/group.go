@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -86,7 +85,7 @@ type Group struct {
 	Era      uint64 `json:"era"`
 	Sessions int    `json:"sessions"`
 	// Slots has each slot's incumbent, or if that is down its likeliest successor.
-	Slots [fleet.Slots]Process `json:"slots"`
+	Slots []Process `json:"slots"`
 	// Others are all further processes that answer: claimants and refused copies.
 	Others   []Process      `json:"others,omitempty"`
 	History  []roster.Event `json:"history,omitempty"`
@@ -102,7 +101,7 @@ type Group struct {
 }
 
 // GroupFromAnswers puts a group's answers together.
-func GroupFromAnswers(number int, homes [fleet.Slots]string, answers []Answer) *Group {
+func GroupFromAnswers(number int, homes []string, answers []Answer) *Group {
 	g := &Group{Number: number}
 	if w, ok := witness.Of(number); ok {
 		g.Witness = &w
@@ -126,7 +125,7 @@ func GroupFromAnswers(number int, homes [fleet.Slots]string, answers []Answer) *
 		g.Restore, g.Latest = freshest.Restore, freshest
 	}
 	for slot, home := range homes {
-		g.Slots[slot] = g.takeOccupant(slot, home, answers)
+		g.Slots = append(g.Slots, g.takeOccupant(slot, home, answers))
 	}
 	g.Health = g.health()
 	if g.Health.Serving() {
@@ -137,6 +136,9 @@ func GroupFromAnswers(number int, homes [fleet.Slots]string, answers []Answer) *
 	}
 	return g
 }
+
+// Shape returns the group's.
+func (g *Group) Shape() roster.Shape { return roster.ShapeOf(len(g.Slots)) }
 
 // Evidence returns the reasons that the group's processes give for not calling the roll.
 func (g *Group) Evidence() (lines []string) {
@@ -198,9 +200,9 @@ func (g *Group) health() Health {
 	serving := g.CountSlots(Process.Serves)
 	led := g.CountSlots(func(p Process) bool { return p.Condition == Leader }) > 0
 	switch {
-	case serving == fleet.Slots && led:
+	case serving == len(g.Slots) && led:
 		return Healthy
-	case serving >= roster.Quorum || led && g.CountSlots(func(p Process) bool { return p.Is(voter.RecoveryRequired) }) == 0:
+	case serving >= g.Shape().Quorum() || led && g.CountSlots(func(p Process) bool { return p.Is(voter.RecoveryRequired) }) == 0:
 		return Degraded
 	case slices.ContainsFunc(g.Running(), func(p Process) bool { return p.Is(voter.RecoveryRequired) }):
 		return Latched
@@ -222,7 +224,7 @@ func (g *Group) CountSlots(test func(Process) bool) (n int) {
 	return n
 }
 
-func (g *Group) HasSlotDown() bool { return g.CountSlots(Process.Runs) < fleet.Slots }
+func (g *Group) HasSlotDown() bool { return g.CountSlots(Process.Runs) < len(g.Slots) }
 
 // Leader returns the process that says that it leads, in the latest term, or nil.
 func (g *Group) Leader() (leader *Process) {
@@ -253,7 +255,7 @@ func (g *Group) IsElecting() bool {
 	seated := func(p Process) bool {
 		return p.Condition != Down && p.Status.Self.Boot == g.Roster.Seats[p.Slot].Voter.Boot
 	}
-	return g.Leader() == nil && g.Health != Latched && g.CountSlots(seated) >= roster.Quorum
+	return g.Leader() == nil && g.Health != Latched && g.CountSlots(seated) >= g.Shape().Quorum()
 }
 
 // HasUnledVoter reports whether the group has a leader of which some voter knows nothing, as just after an election.
@@ -263,7 +265,7 @@ func (g *Group) HasUnledVoter() bool {
 
 // Running returns every process that answered.
 func (g *Group) Running() []Process {
-	return slices.DeleteFunc(slices.Concat(g.Slots[:], g.Others), func(p Process) bool { return p.Condition == Down })
+	return slices.DeleteFunc(slices.Concat(g.Slots, g.Others), func(p Process) bool { return p.Condition == Down })
 }
 
 // Answers reports whether any process did.
@@ -289,7 +291,7 @@ func (g *Group) Stranded() (refused []Process) {
 // Settled reports whether a group serves, and has no voter about to join it.
 func (g *Group) Settled() bool {
 	steady := g.CountSlots(func(p Process) bool { return p.Condition.Serving() || p.Condition == Down || p.Is(voter.Refused) })
-	return g.Health.Serving() && steady == fleet.Slots
+	return g.Health.Serving() && steady == len(g.Slots)
 }
 
 // HasServed reports whether a host remembers that the group has been formed.
@@ -314,7 +316,7 @@ func (g *Group) IsNoted() bool {
 func (g *Group) Stamp() string {
 	founding := g.Roster.Founding()
 	stamp := fmt.Sprintf("%d %x", founding.Era, founding.ID)
-	if g.CountSlots(func(p Process) bool { return p.Runs() && p.Status.Roster != nil && p.Status.Era == g.Era }) >= roster.Quorum {
+	if g.CountSlots(func(p Process) bool { return p.Runs() && p.Status.Roster != nil && p.Status.Era == g.Era }) >= g.Shape().Quorum() {
 		return stamp
 	}
 	for _, p := range g.Slots {

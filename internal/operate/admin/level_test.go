@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/session"
 )
 
 func TestAnOldVoterThatIsDownStillDecidesTheLowestLevel(t *testing.T) {
-	g, upgraded := &Group{}, &adminapi.Status{}
+	g, upgraded := &Group{Slots: make([]Process, fleet.Slots)}, &adminapi.Status{}
 	upgraded.FeatureLevel = session.NewestLevel
 	for slot := range g.Slots {
 		g.Slots[slot] = Process{Slot: slot, Condition: Follower, Status: upgraded}

@@ -255,7 +255,7 @@ func (c *Client) locateElsewhere(ctx context.Context, group int) (located []stri
 	} else if own := c.Config.WitnessesOf(group); c.Config.Groups < 3 && len(own) > 0 { // in place of the group itself
 		second = c.Config.Peers(witness.Group(own[0]))
 	}
-	voters := append(first[:], second[:]...)
+	voters := append(first, second...)
 	answers := make(chan []string, len(voters))
 	var enough <-chan time.Time // set by the first answer
 	for asked, answered := 0, 0; answered < len(voters); {
@@ -290,7 +290,7 @@ func (c *Client) locateElsewhere(ctx context.Context, group int) (located []stri
 func mentioned(s *adminapi.Status) (addrs []string) {
 	addrs = append(addrs, s.Redirect)
 	if s.Roster != nil {
-		for _, seat := range s.Roster.Seats {
+		for _, seat := range s.Roster.Seats.All() {
 			addrs = append(addrs, seat.Voter.Addr, seat.Learner.Addr)
 		}
 	}

@@ -33,7 +33,7 @@ func (m movedGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 	case !strings.HasPrefix(r.URL.Path, adminapi.MembersPath):
 		return m.Fleet.RoundTrip(r)
 	case r.URL.Host == fleet.HTTPAddr(m.Config.Addr(m.informed.Group, m.informed.Slot)):
-		reply = append(homes[:], movedAddr)
+		reply = append(homes, movedAddr)
 	default:
 		reply = homes
 	}

@@ -69,7 +69,7 @@ func (c *Client) SurveySide(ctx context.Context, g *Group, side string) (plan or
 }
 
 func slotsIn(plan orders.Plan) (n int) {
-	for _, s := range plan.Slots {
+	for _, s := range plan.Slots.All() {
 		if s.Present {
 			n++
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/rescue"
@@ -19,7 +20,7 @@ func TestARestoreAddsUpTheSharesOnOneDisk(t *testing.T) {
 	}{{20, false, false}, {22, false, true}, {87, true, false}, {88, true, true}} {
 		plan := &RestorePlan{RestorePlan: new(rescue.RestorePlan), Split: &backup.Split{}}
 		for number := range 4 {
-			g := &admin.Group{Number: number}
+			g := &admin.Group{Slots: make([]admin.Process, fleet.Slots), Number: number}
 			for slot := range g.Slots {
 				u := adminapi.Usage{DiskSize: 200 << 20, DiskFree: c.freeMiB << 20, DiskID: fmt.Sprint(number, slot)}
 				if c.shared {

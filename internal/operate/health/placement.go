@@ -63,7 +63,7 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 }
 
 func hasMajorityZone(g *admin.Group) bool {
-	return slices.ContainsFunc(g.Slots[:], func(p admin.Process) bool {
+	return slices.ContainsFunc(g.Slots, func(p admin.Process) bool {
 		return p.Zone != "" && g.CountSlots(func(q admin.Process) bool { return q.Zone == p.Zone }) > fleet.Spare
 	})
 }
@@ -108,7 +108,7 @@ func crowding(g *admin.Group, kind string, domainOf func(admin.Process) string) 
 // Crowding returns the problems of one group's placement.
 func Crowding(ctx context.Context, c *admin.Client, group int) []admin.Problem {
 	g := c.Look(ctx, group)[0]
-	locate(c, g.Slots[:])
+	locate(c, g.Slots)
 	_, problems := (&inspection{Client: c, Report: &Report{Groups: []*admin.Group{g}}}).placement()
 	return problems
 }

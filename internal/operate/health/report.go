@@ -83,7 +83,7 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, census *own
 		if g.Health == admin.Unformed && (formed[g.Number] || g.HasServed()) {
 			g.Health = admin.Emptied
 		}
-		locate(c, g.Slots[:])
+		locate(c, g.Slots)
 		locate(c, g.Others)
 	}
 	groups, witnesses := admin.SplitWitnesses(groups)

@@ -101,7 +101,7 @@ func printGroup(p admin.Printer, g *admin.Group) {
 	p.Printf("%s\n", paintHealth(p, g.Health, fmt.Sprintf("%s is %s.", admin.Title(g.Number), g.Health)))
 	p.Table(func(p admin.Printer) {
 		p.Printf("  SLOT\tSTATE\tGENERATION\tADDRESS\tPID\tBUILD\n")
-		for _, process := range append(g.Slots[:], g.Others...) {
+		for _, process := range slices.Concat(g.Slots, g.Others) {
 			p.Printf("  %d\t%s\t%s\t%s\t%s\t%s\n", process.Slot, process.Condition, orDash(process.Generation), process.Addr,
 				orDash(process.PID), cmp.Or(process.Build, "-"))
 		}

@@ -54,7 +54,7 @@ func (in *inspection) uncrossed(x fleet.Crossing, g *admin.Group) admin.Problem 
 		voters[zone]++
 	}
 	isOverShare := func(zone string) bool { return voters[zone] > max(x.Share(g.Number, zone), fleet.Spare) }
-	if voters[""] == 0 && !slices.ContainsFunc(g.Slots[:], func(p admin.Process) bool { return isOverShare(p.Zone) }) {
+	if voters[""] == 0 && !slices.ContainsFunc(g.Slots, func(p admin.Process) bool { return isOverShare(p.Zone) }) {
 		return admin.Problem{}
 	}
 	p := admin.Problem{

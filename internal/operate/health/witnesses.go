@@ -36,7 +36,7 @@ func witnessProblem(c *admin.Client, g *admin.Group) admin.Problem {
 	case g.Health == admin.Emptied:
 		p.Advice = "Check the mounts. Never restore a witness's disks. To start it again with no records, which its groups then replace:"
 	case g.Health == admin.Latched && g.HasSlotDown() && !c.Config.Local() && c.Config.Bundle() != nil:
-		down := g.Slots[slices.IndexFunc(g.Slots[:], func(p admin.Process) bool { return !p.Runs() })]
+		down := g.Slots[slices.IndexFunc(g.Slots, func(p admin.Process) bool { return !p.Runs() })]
 		p.Advice = "Neither a restart nor a recovery can do without a process in every slot: start the missing voters. To go on without their hosts, run for each:"
 		p.Command = c.Command("site lose", "%s", fleet.HostOf(down.Addr))
 	case !g.Answers() && p.What != "":

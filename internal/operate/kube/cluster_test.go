@@ -16,6 +16,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/protocol/roster"
 )
 
 var firstVoter fleet.Voter
@@ -72,7 +73,7 @@ func TestAVoterReadsFromItsFolderThatItsNodeIsLost(t *testing.T) {
 	check(t, err, os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, text, 0o600))
 	inPod, err := fleet.Load(f.Dir)
 	check(t, err)
-	if got := inPod.Leadership(0, nil).Shunned; got != [fleet.Slots]bool{true} || inPod.SecondHome(firstVoter) != c.SecondHomes["g0-s0"] {
+	if got := inPod.Leadership(0, nil).Shunned; got != [roster.MaxSlots]bool{true} || inPod.SecondHome(firstVoter) != c.SecondHomes["g0-s0"] {
 		t.Errorf("it shuns %v, and has the second homes %v", got, inPod.SecondHomes)
 	}
 	if zone := inPod.LastingZoneOf("n2"); zone != "" {

@@ -62,7 +62,7 @@ func checkEviction(ctx context.Context, f *fleet.Config, podName string) error {
 		if !ready[v.Slot] && sleep(ctx, electionTime) { // its leader may just have died
 			ready = probe(ctx, f.Peers(v.Group))
 		}
-		if slot := slices.Index(ready[:], false); slot >= 0 && ready[v.Slot] {
+		if slot := slices.Index(ready, false); slot >= 0 && ready[v.Slot] {
 			return fmt.Errorf("%v is not ready, or is behind, so %v cannot be spared", fleet.Voter{Group: v.Group, Slot: slot}, v)
 		}
 	}
@@ -76,7 +76,8 @@ var probes = &http.Transport{
 	},
 }
 
-func probe(ctx context.Context, addrs [fleet.Slots]string) (ready [fleet.Slots]bool) {
+func probe(ctx context.Context, addrs []string) []bool {
+	ready := make([]bool, len(addrs))
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var asking sync.WaitGroup

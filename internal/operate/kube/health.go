@@ -60,7 +60,7 @@ func checkSpare(wave []pod, serving map[fleet.Voter]bool, isVacant func(fleet.Vo
 				return fmt.Errorf("%v does not serve, so %v cannot be spared", other, p)
 			}
 		}
-		if voters <= roster.Quorum {
+		if voters <= roster.Five.Quorum() {
 			return fmt.Errorf("%v is one of only three voters, so it cannot be spared: run `muster site lose` again", p)
 		}
 	}

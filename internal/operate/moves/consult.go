@@ -73,7 +73,7 @@ func checkHeard(c *admin.Client, g *admin.Group) error {
 		return fmt.Errorf("%s has yet to be formed: if a grow has added it, run `%s`",
 			witness.GroupName(g.Number), c.Command("resize", "--groups %d", c.Config.Groups))
 	}
-	if g.Leader() == nil || g.CountSlots(admin.Process.Serves) < roster.Quorum {
+	if g.Leader() == nil || g.CountSlots(admin.Process.Serves) < roster.Five.Quorum() {
 		return fmt.Errorf("%s is not serving: see `%s`", witness.GroupName(g.Number), c.Command("status", ""))
 	}
 	return nil
@@ -91,7 +91,7 @@ func CheckVacant(ctx context.Context, c *admin.Client, hosts ...string) error {
 		if err := checkHeard(c, g); err != nil {
 			return err
 		}
-		for slot, seat := range g.Roster.Seats {
+		for slot, seat := range g.Roster.Seats.All() {
 			for _, addr := range []string{seat.Voter.Addr, seat.Learner.Addr} {
 				if isLeaving(addr) {
 					return fmt.Errorf("%v is seated at %s, whatever fleet.toml says: give the slot back with `%s`",
@@ -138,14 +138,14 @@ func CheckRevocation(ctx context.Context, c *admin.Client, host string) error {
 	revoked := c.Config.RevokedHosts()
 	for _, g := range c.LookGently(ctx, c.EveryGroupAndWitness()) {
 		left, hit := 0, false
-		for _, seat := range g.Roster.Seats {
+		for _, seat := range g.Roster.Seats.All() {
 			if on := fleet.HostOf(seat.Voter.Addr); fleet.SameHost(on, host) {
 				hit = true
 			} else if !slices.Contains(revoked, on) {
 				left++
 			}
 		}
-		if hit && left < roster.Quorum {
+		if hit && left < roster.Five.Quorum() {
 			return fmt.Errorf("that would leave %s with %d voters: first move its others to hosts that have keys",
 				witness.GroupName(g.Number), left)
 		}

@@ -146,7 +146,7 @@ func (m *slotMemory) update(p *admin.Process) (events []event) {
 
 func (m *groupMemory) updateRefused(g *admin.Group) (events []event) {
 	var refused []string
-	for _, p := range slices.Concat(g.Slots[:], g.Others) {
+	for _, p := range slices.Concat(g.Slots, g.Others) {
 		if p.Condition != admin.Condition(voter.Refused) {
 			continue
 		}
@@ -188,7 +188,7 @@ func (m *groupMemory) updateRoster(g *admin.Group) (events []event) {
 }
 
 func (m *groupMemory) updateLeader(g *admin.Group) []event {
-	leaders := slices.DeleteFunc(slices.Clone(g.Slots[:]), func(p admin.Process) bool { return p.Condition != admin.Leader })
+	leaders := slices.DeleteFunc(slices.Clone(g.Slots), func(p admin.Process) bool { return p.Condition != admin.Leader })
 	if len(leaders) != 1 || leaders[0].Addr == m.leader { // a deposed leader may not know it yet
 		return nil
 	}

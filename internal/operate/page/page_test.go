@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
@@ -25,7 +26,7 @@ func second(n int) time.Time { return start.Add(time.Duration(n) * time.Second) 
 func sound(at time.Time, groups int) *health.Report {
 	r := &health.Report{Fleet: "fleet-test", At: at}
 	for number := range groups {
-		g := &admin.Group{Number: number, Health: admin.Healthy}
+		g := &admin.Group{Slots: make([]admin.Process, fleet.Slots), Number: number, Health: admin.Healthy}
 		for slot := range g.Slots {
 			machine := fmt.Sprint("db", number%((groups+3)/4)*5+slot)
 			g.Slots[slot] = admin.Process{

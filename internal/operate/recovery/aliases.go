@@ -85,7 +85,7 @@ func BeginAliasRepair(ctx context.Context, c *admin.Client) (*AliasRepair, error
 		}
 		g := groups[i]
 		err := fmt.Errorf("group %d is %s", g.Number, g.Health)
-		if g.Health == admin.Latched || len(g.Running()) < roster.Quorum || !wait.Again(ctx, err) {
+		if g.Health == admin.Latched || len(g.Running()) < roster.Five.Quorum() || !wait.Again(ctx, err) {
 			return nil, err
 		}
 	}

@@ -18,7 +18,7 @@ func groupWithPast(level int, foundings string, closedBy ...session.Recovery) *a
 	g := groupClosedBy(closedBy...)
 	g.Roster.Level = level
 	for i, letter := range foundings {
-		g.Roster.Found(roster.Founding{Era: uint64(i + 1), ByOperator: letter != 'r'}, [roster.Slots]roster.Occupant{})
+		g.Roster.Found(roster.Founding{Era: uint64(i + 1), ByOperator: letter != 'r'}, roster.BySlot[roster.Occupant]{})
 		if letter == 'a' {
 			g.Roster.AccountedEra, g.Roster.BeganAccounted = g.Roster.Era, foundings[0] == 'a'
 		}
@@ -148,7 +148,7 @@ func TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove(t *testing.T) {
 
 // groupClosedBy returns group 0, whose leader awaits the repair of some recoveries.
 func groupClosedBy(recoveries ...session.Recovery) *admin.Group {
-	g := &admin.Group{}
+	g := &admin.Group{Slots: make([]admin.Process, fleet.Slots)}
 	for i := range g.Slots {
 		g.Slots[i].Condition = admin.Down
 	}

@@ -90,7 +90,7 @@ func (w *aliasWorld) recover(g *admin.Group, lossy bool) {
 	if knowsRepairs(g) && !g.MayHideReturn() {
 		g.Roster.AccountedEra = w.era
 	}
-	g.Roster.Found(roster.Founding{Era: w.era, ByOperator: true}, [roster.Slots]roster.Occupant{})
+	g.Roster.Found(roster.Founding{Era: w.era, ByOperator: true}, roster.BySlot[roster.Occupant]{})
 	if lossy {
 		then := w.past[w.rng.IntN(len(w.past))]
 		if emptied {

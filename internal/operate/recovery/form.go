@@ -176,7 +176,7 @@ func formOne(ctx context.Context, c *admin.Client, g *admin.Group, step *moves.S
 // checkAtHome refuses to seat a process that fleet.toml does not name. A survey prefers those with logs, and so
 // the voters that a shrink has retired, whose directories the operator has been told hold no sessions.
 func checkAtHome(f *fleet.Config, plan orders.Plan) error {
-	for slot, s := range plan.Slots {
+	for slot, s := range plan.Slots.All() {
 		if v := (fleet.Voter{Group: plan.Group, Slot: slot}); s.Present && !slices.Contains(f.Homes(v), s.Process.Addr) {
 			return fmt.Errorf("a process for %v runs at %s, perhaps from before a shrink: stop it, since fleet.toml has that voter at %s",
 				v, s.Process.Addr, f.Addr(v.Group, slot))

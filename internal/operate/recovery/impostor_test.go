@@ -75,7 +75,7 @@ func (l lyingVoter) RoundTrip(r *http.Request) (*http.Response, error) {
 		s.Fleet, s.Group, s.Slot, s.Era, reply = l.Config.Name, 0, liar.Slot, 1<<60, s
 	case isLiar && r.URL.Path == adminapi.SurveyPath:
 		plan := &orders.Plan{Fleet: l.Config.Name, Formed: true}
-		for slot := range plan.Slots {
+		for slot := range plan.Slots.All() {
 			plan.Slots[slot] = orders.PlanSlot{Present: true, Process: l.Status(fleet.Voter{Slot: slot}).Self}
 		}
 		garble(rng, reflect.ValueOf(plan).Elem(), often)

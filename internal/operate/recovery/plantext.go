@@ -225,7 +225,7 @@ func printSlots(p admin.Printer, survey *orders.Plan) {
 	p.Printf("%s would seat these %s, and write off every other process:\n", admin.Title(survey.Group), []string{"five", "four", "three"}[len(survey.Absent())])
 	p.Table(func(p admin.Printer) {
 		p.Printf("  SLOT\tADDRESS\tSTORAGE\tLOG\n")
-		for slot, s := range survey.Slots {
+		for slot, s := range survey.Slots.All() {
 			log := "none"
 			if s.Last.Index > 0 {
 				log = fmt.Sprintf("to entry %d of term %d", s.Last.Index, s.Last.Term)
@@ -253,7 +253,7 @@ func describeAddress(p roster.Process) string {
 
 func printSlotsBriefly(p admin.Printer, survey *orders.Plan) {
 	var storage []any
-	for _, s := range survey.Slots {
+	for _, s := range survey.Slots.All() {
 		if s.Present {
 			storage = append(storage, s.Condition)
 		} else {

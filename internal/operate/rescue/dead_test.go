@@ -12,7 +12,7 @@ import (
 func TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead(t *testing.T) {
 	for _, host := range []string{"192.0.2.1", "[2001:db8::1]", "pod.example"} {
 		plan := &orders.Plan{Group: witness.Group(0)}
-		for slot := range plan.Slots {
+		for slot := range plan.Slots.All() {
 			plan.Slots[slot].Process.Addr = fmt.Sprint(host, ":", 7000+3*slot)
 		}
 		if got := unseenVoters(plan).Flag(); got != " --dead w0" {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
@@ -18,7 +17,7 @@ import (
 func TestAWitnessIsNotRecoveredOntoAStandby(t *testing.T) {
 	standby := &adminapi.Status{}
 	standby.Standby, standby.State = true, voter.Waiting
-	g := admin.GroupFromAnswers(witness.Group(0), [fleet.Slots]string{"db0:7000"}, []admin.Answer{{Addr: "db5:7000", Status: standby}})
+	g := admin.GroupFromAnswers(witness.Group(0), []string{"db0:7000"}, []admin.Answer{{Addr: "db5:7000", Status: standby}})
 	op := Operator{Command: func(verb, format string, args ...any) string { return verb + " " + fmt.Sprintf(format, args...) }}
 	plan := NewPlan(op, Evidence{Found: []Finding{{Group: g, Survey: &orders.Plan{Group: g.Number}}}}, false)
 	if got := fmt.Sprint(plan.Groups[0].Obstacle); !strings.Contains(got, "stands by") || !strings.Contains(got, "host remove db0 --gone") {
@@ -27,7 +26,7 @@ func TestAWitnessIsNotRecoveredOntoAStandby(t *testing.T) {
 }
 
 func TestASurveyThatMissedARunningVoterIsRepeatedForAWhile(t *testing.T) {
-	f := Finding{Group: admin.GroupFromAnswers(0, [fleet.Slots]string{}, nil), Survey: &orders.Plan{}}
+	f := Finding{Group: admin.GroupFromAnswers(0, []string{}, nil), Survey: &orders.Plan{}}
 	if f.MayImprove(0) {
 		t.Error("it is repeated although nobody is known to run")
 	}

@@ -209,12 +209,12 @@ func (r *Restore) urge(now time.Time, g *admin.Group, c *owners.Census, step *Re
 
 func (r *Restore) order(now time.Time, g *admin.Group, c *owners.Census) Delivery {
 	p, e := r.plan, r.groups[g.Number]
-	var five [roster.Slots]roster.Process
+	var five roster.BySlot[roster.Process]
 	term := max(e.term, c.Groups[g.Number].Set.Term)
 	for slot, process := range g.Slots {
 		five[slot], term = process.Status.Self, max(term, process.Status.Term)
 	}
-	coordinator := (g.Number + e.orders) % roster.Slots
+	coordinator := (g.Number + e.orders) % roster.DataSlots
 	order := orders.RestoreOrder(c.Fleet, g.Number, p.Name(g.Number), five, coordinator, term, now)
 	order.Grant = p.operator.grant(c, g.Number, c.HoldingsFor(g.Number, nil))
 	if set := p.operator.formerRecords(c, g.Number); set != nil {
@@ -244,7 +244,7 @@ func (p *RestorePlan) eraOf(group int) uint64 {
 	term := max(uint64(max(p.madeAt.UnixMilli(), 0)), p.Census.Groups[group].Set.Term)
 	for _, f := range p.Found {
 		if f.Group.Number == group && f.Survey != nil {
-			for _, slot := range f.Survey.Slots {
+			for _, slot := range f.Survey.Slots.All() {
 				term = max(term, slot.Last.Term)
 			}
 		}

@@ -68,7 +68,7 @@ func (g *GroupPlan) Founder() int {
 	if g.Survey.Slots[g.Survey.Winner].Present {
 		return g.Survey.Winner
 	}
-	return slices.IndexFunc(g.Survey.Slots[:], func(s orders.PlanSlot) bool { return s.Present }) // none has a log
+	return slices.IndexFunc(g.Survey.Slots.All(), func(s orders.PlanSlot) bool { return s.Present }) // none has a log
 }
 
 // listCopies returns all that are known. Of two that are equal, a plan takes the earlier in the list.

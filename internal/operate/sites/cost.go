@@ -64,11 +64,11 @@ func (l *Layout) CostOf(site string) Cost {
 
 		left := g.count(func(s Slot) bool { return s.Voter.exists() && !s.Voter.In(site) })
 		witnessed := len(g.Witnesses) == 0 || slices.ContainsFunc(g.Witnesses, func(w int) bool { return !stops[w] })
-		stops[g.Number] = left < roster.Quorum || !witnessed
+		stops[g.Number] = left < roster.Five.Quorum() || !witnessed
 		c.Leaders.add(g, g.count(func(s Slot) bool { return s.Voter.Activity == Leading && s.Voter.In(site) }) > 0)
 		c.Stopped.add(g, stops[g.Number])
-		c.Bare.add(g, left == roster.Quorum && witnessed)
-		c.Majorities.add(g, homes >= roster.Quorum)
+		c.Bare.add(g, left == roster.Five.Quorum() && witnessed)
+		c.Majorities.add(g, homes >= roster.Five.Quorum())
 	}
 	return c
 }

@@ -132,7 +132,7 @@ func (l *Layout) hasLostOneOfTwo() bool {
 // isBeyondHelp reports whether a group has too few slots left to be given stand-ins.
 func (l *Layout) isBeyondHelp(g *Group) bool {
 	left := l.slotsLeft(g)
-	return left == 0 || left < roster.Quorum && !l.hasLostOneOfTwo()
+	return left == 0 || left < roster.Five.Quorum() && !l.hasLostOneOfTwo()
 }
 
 // with returns the layout in which one site has another state.

@@ -115,7 +115,7 @@ func conditionOf(g *admin.Group) Condition {
 }
 
 func activityOf(g *admin.Group, p admin.Process) Activity {
-	isOccupant := slices.ContainsFunc(g.Slots[:], func(other admin.Process) bool { return other.Status == p.Status })
+	isOccupant := slices.ContainsFunc(g.Slots, func(other admin.Process) bool { return other.Status == p.Status })
 	switch {
 	case p.Status.Standby:
 		return StandingBy

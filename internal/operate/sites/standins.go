@@ -28,7 +28,7 @@ func (l *Layout) CheckLoss(site string) error {
 			}
 			answers = answers || slices.ContainsFunc(s.posts(), func(p Post) bool { return p.In(site) && p.runs() })
 		}
-		if g.count(func(s Slot) bool { return slices.ContainsFunc(s.posts(), runsOutside) }) < roster.Quorum {
+		if g.count(func(s Slot) bool { return slices.ContainsFunc(s.posts(), runsOutside) }) < roster.Five.Quorum() {
 			doomed = g
 		} else {
 			left++
@@ -90,7 +90,7 @@ func (l *Layout) StandIns() (planned []StandIn) {
 func canSpareAnyOne(voters []fleet.Host) bool {
 	return len(voters) > 0 && !slices.ContainsFunc(voters, func(h fleet.Host) bool {
 		sameHost, _ := fleet.CountNear(h, voters)
-		return len(voters)-sameHost < roster.Quorum
+		return len(voters)-sameHost < roster.Five.Quorum()
 	})
 }
 

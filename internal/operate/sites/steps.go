@@ -55,7 +55,7 @@ func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
 	}
 	if g.Condition < Electing && witness.Is(g.Number) && g.count(l.isStricken) > 0 {
 		return l.nextToRestart(g)
-	} else if g.Condition < Electing && g.count(func(s Slot) bool { return l.isLost(s.Home) }) >= roster.Quorum && l.hasLostOneOfTwo() {
+	} else if g.Condition < Electing && g.count(func(s Slot) bool { return l.isLost(s.Home) }) >= roster.Five.Quorum() && l.hasLostOneOfTwo() {
 		return l.nextToTakeOver(g)
 	} else if g.awaitsLostVoters() {
 		if step, err := l.nextToWake(g); step.Action != Nothing || err != nil {
@@ -100,7 +100,7 @@ func (l *Layout) nextToRestart(g *Group) (Step, error) {
 func (l *Layout) nextToTakeOver(g *Group) (Step, error) {
 	if step, err := l.nextToWake(g); step.Action != Nothing || err != nil {
 		return step, err
-	} else if g.Condition != Latched || g.count(func(s Slot) bool { return l.refuge(s).runs() }) < roster.Quorum {
+	} else if g.Condition != Latched || g.count(func(s Slot) bool { return l.refuge(s).runs() }) < roster.Five.Quorum() {
 		return Step{}, errNotServing(g)
 	}
 	return Step{}, admin.Permanent(fmt.Errorf("%v has lost its majority with that zone, and maybe others have. "+

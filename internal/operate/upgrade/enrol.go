@@ -121,7 +121,7 @@ func (u *Upgrade) awaitWitnesses(ctx context.Context) error {
 			return admin.Permanent(err)
 		}
 		for _, w := range witnesses {
-			if i := slices.IndexFunc(w.Slots[:], func(p admin.Process) bool { return !p.Runs() }); i >= 0 && !w.Health.Serving() {
+			if i := slices.IndexFunc(w.Slots, func(p admin.Process) bool { return !p.Runs() }); i >= 0 && !w.Health.Serving() {
 				return fmt.Errorf("nothing answers at %s: this release's `muster up` starts a host's witnesses, and `%s` starts only those",
 					w.Slots[i].Addr, u.Command("up", "--witnesses-only"))
 			} else if !w.Health.Serving() {

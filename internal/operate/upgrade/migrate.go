@@ -164,14 +164,14 @@ func (m *Migration) plan(ctx context.Context) (restarts []restart, err error) {
 
 // survey returns the restart of a group whose five disks leave no doubt.
 func (m *Migration) survey(ctx context.Context, g *admin.Group, owners *owners) (r restart, err error) {
-	if i := slices.IndexFunc(g.Slots[:], func(p admin.Process) bool { return !p.Runs() }); i >= 0 {
+	if i := slices.IndexFunc(g.Slots, func(p admin.Process) bool { return !p.Runs() }); i >= 0 {
 		return r, fmt.Errorf("slot %d of group %d has no process at %s: start one, on an empty directory if need be", i, g.Number, g.Slots[i].Addr)
 	}
 	r.plan, r.coordinator, err = m.Survey(ctx, g)
 	if err != nil {
 		return r, err
 	}
-	if plan := r.plan; slices.ContainsFunc(plan.Slots[:], func(s orders.PlanSlot) bool { return !s.Present }) ||
+	if plan := r.plan; slices.ContainsFunc(plan.Slots.All(), func(s orders.PlanSlot) bool { return !s.Present }) ||
 		plan.Records != nil && len(plan.Records.Silent) > 0 {
 		return r, fmt.Errorf("group %d has yet to hear from all its slots and witnesses: %s", g.Number, strings.Join(plan.Doubts, "; "))
 	}

@@ -15,7 +15,7 @@ func TestNoHostRestartsWithBothFarVoters(t *testing.T) {
 	require.NoError(t, err)
 	f, err := fleet.Options{Groups: 1, Hosts: hosts}.Draft(t.TempDir())
 	require.NoError(t, err)
-	check := func(addrs [fleet.Slots]string, host string) error {
+	check := func(addrs []string, host string) error {
 		answers := admintest.Healthy()
 		for slot, addr := range addrs {
 			answers[slot].Addr, answers[slot].Status.Self.Addr = addr, addr
@@ -24,6 +24,6 @@ func TestNoHostRestartsWithBothFarVoters(t *testing.T) {
 		_, err := checkWhole(admin.NewClient(f), []*admin.Group{g}, HostRestart{Host: host}, nil)
 		return err
 	}
-	require.NoError(t, check([...]string{"e0:7000", "e1:7000", "e2:7000", "w0:7000", "w1:7000"}, "w1"))
-	require.ErrorSays(t, check([...]string{"e0:7000", "e1:7000", "e2:7000", "w1:7003", "w1:7000"}, "w1"), "would stop with w1")
+	require.NoError(t, check([]string{"e0:7000", "e1:7000", "e2:7000", "w0:7000", "w1:7000"}, "w1"))
+	require.ErrorSays(t, check([]string{"e0:7000", "e1:7000", "e2:7000", "w1:7003", "w1:7000"}, "w1"), "would stop with w1")
 }

@@ -67,7 +67,7 @@ func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[s
 		g, second := groupOf(groups, m), r.Config.SecondHome(m.Voter)
 		seat := g.Roster.Seats[m.Slot]
 		peers := r.Config.Peers(m.Group)
-		mendFirst := slices.ContainsFunc(peers[:], r.isGone) && !r.isGone(r.Config.Homes(m.Voter)[0])
+		mendFirst := slices.ContainsFunc(peers, r.isGone) && !r.isGone(r.Config.Homes(m.Voter)[0])
 		switch {
 		case seat.Voter.Addr == second:
 			from = from.Arrived(m.Voter)

@@ -36,7 +36,7 @@ func TestASlotIsHandedOverOnlyIfItsGroupAndItsNewDiskAllow(t *testing.T) {
 		"nothing answers": func(g *admin.Group) { g.Others = nil },
 		"nil":             func(g *admin.Group) { g.Slots[0].Condition, g.Slots[1].Condition = admin.Down, admin.Down }, // it is a repair
 	} {
-		g := &admin.Group{Health: admin.Degraded, Latest: &adminapi.Status{StoreBytes: 1 << 20}, Others: []admin.Process{{
+		g := &admin.Group{Slots: make([]admin.Process, fleet.Slots), Health: admin.Degraded, Latest: &adminapi.Status{StoreBytes: 1 << 20}, Others: []admin.Process{{
 			Addr: "new:1", Usage: adminapi.Usage{DiskFree: 1 << 30, DiskSize: 1 << 30},
 			Status: &adminapi.Status{Status: voter.Status{Standby: true}},
 		}}}
@@ -52,7 +52,7 @@ func TestASlotIsHandedOverOnlyIfItsGroupAndItsNewDiskAllow(t *testing.T) {
 }
 
 func TestOnlyAHostThatDoesNotAnswerIsSuggestedAsGone(t *testing.T) {
-	g := &admin.Group{Health: admin.Latched}
+	g := &admin.Group{Slots: make([]admin.Process, fleet.Slots), Health: admin.Latched}
 	for slot := range g.Slots {
 		g.Slots[slot] = admin.Process{Slot: slot, Addr: fmt.Sprint("db", slot, ":1"), Condition: admin.Condition(voter.RecoveryRequired)}
 	}
@@ -72,7 +72,7 @@ func TestAHostMustHaveRoomForAllTheVotersThatAreToMoveThere(t *testing.T) {
 		var groups []*admin.Group
 		var moves []fleet.Relocation
 		for number := range 4 {
-			groups = append(groups, &admin.Group{Number: number, Latest: &adminapi.Status{StoreBytes: 1 << 20}, Others: []admin.Process{{
+			groups = append(groups, &admin.Group{Slots: make([]admin.Process, fleet.Slots), Number: number, Latest: &adminapi.Status{StoreBytes: 1 << 20}, Others: []admin.Process{{
 				Addr: "new:1", Usage: adminapi.Usage{DiskFree: (freeMiB - int64(number)) << 20, DiskSize: 1 << 30},
 				Status: &adminapi.Status{Status: voter.Status{Standby: true}},
 			}}})

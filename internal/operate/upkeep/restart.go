@@ -57,7 +57,7 @@ func PlanRestart(ctx context.Context, c *admin.Client) (hosts []HostRestart, err
 			case onHost[name] > fleet.Spare:
 				return nil, fmt.Errorf("%s has most of %s, which would stop with it: "+
 					"if that will do, stop and start its `muster up`", name, witness.GroupName(g.Number))
-			case len(slots)-onHost[name] < roster.Quorum:
+			case len(slots)-onHost[name] < roster.Five.Quorum():
 				return nil, fmt.Errorf("%s would stop with %s, since its other voters are lost: run `%s` again, or add a host first",
 					witness.GroupName(g.Number), name, c.Command("site lose", "%s", c.Config.Sites.That(fleet.Lost)[0]))
 			case hasEveryFarVoter(c, g, name):
@@ -80,7 +80,7 @@ func PlanRestart(ctx context.Context, c *admin.Client) (hosts []HostRestart, err
 
 // slotsInService leaves out the slots at lost sites. A group counts as whole if all the others serve.
 func slotsInService(c *admin.Client, g *admin.Group) []admin.Process {
-	return slices.DeleteFunc(slices.Clone(g.Slots[:]), func(p admin.Process) bool { return c.Config.IsLost(fleet.HostOf(p.Addr)) })
+	return slices.DeleteFunc(slices.Clone(g.Slots), func(p admin.Process) bool { return c.Config.IsLost(fleet.HostOf(p.Addr)) })
 }
 
 // hasEveryFarVoter reports whether a group's answers wait for its second site, and no voter serves there but on one host.
@@ -89,7 +89,7 @@ func hasEveryFarVoter(c *admin.Client, g *admin.Group, host string) bool {
 	if isFar == nil {
 		return false
 	}
-	far := slices.DeleteFunc(slices.Clone(g.Slots[:]), func(p admin.Process) bool { return !p.Serves() || !isFar(p.Status.Self) })
+	far := slices.DeleteFunc(slices.Clone(g.Slots), func(p admin.Process) bool { return !p.Serves() || !isFar(p.Status.Self) })
 	return len(far) > 0 && !slices.ContainsFunc(far, func(p admin.Process) bool { return fleet.HostOf(p.Addr) != host })
 }
 
@@ -177,7 +177,7 @@ func checkWhole(c *admin.Client, groups []*admin.Group, h HostRestart, started m
 				voters = append(voters, p)
 			}
 		}
-		if g.CountSlots(func(p admin.Process) bool { return p.Serves() && fleet.HostOf(p.Addr) != h.Host }) < roster.Quorum || hasEveryFarVoter(c, g, h.Host) {
+		if g.CountSlots(func(p admin.Process) bool { return p.Serves() && fleet.HostOf(p.Addr) != h.Host }) < roster.Five.Quorum() || hasEveryFarVoter(c, g, h.Host) {
 			return nil, fmt.Errorf("%s would stop with %s", witness.GroupName(g.Number), h.Host)
 		}
 	}

@@ -20,7 +20,7 @@ import (
 //
 // The step must look at the fleet afresh, since the last turn may have changed it. Its context ends with the turn.
 func InTurn(ctx context.Context, m *moves.Mover, step func(context.Context) error) error {
-	return inTurn(ctx, m, roster.Quorum, step)
+	return inTurn(ctx, m, roster.Five.Quorum(), step)
 }
 
 // InTurnOfAny is InTurn for a fleet that may be down. Voters that do not answer have no say.

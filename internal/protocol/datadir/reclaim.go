@@ -54,7 +54,7 @@ func (m *Manifest) mayBeTrial() bool { return m.Trial || m.Term != 0 && m.Ballot
 
 func (m *Manifest) holdsASeatIn(r *roster.Roster) bool {
 	return slices.ContainsFunc(m.Seals, func(seal roster.Seal) bool {
-		return slices.ContainsFunc(r.Seats[:], func(s roster.Seat) bool { return s.Voter.Seal == seal.Hash() })
+		return slices.ContainsFunc(r.Seats.All(), func(s roster.Seat) bool { return s.Voter.Seal == seal.Hash() })
 	})
 }
 

@@ -14,8 +14,8 @@ import (
 // A process of feature level 3 may share the directory. It neither marks its trials nor fences what it prunes.
 func TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting(t *testing.T) {
 	former, current, next := []roster.Seal{{1}}, []roster.Seal{{2}}, []roster.Seal{{3}}
-	var voters [roster.Slots]roster.Occupant
-	for slot := range voters {
+	var voters roster.BySlot[roster.Occupant]
+	for slot := range roster.DataSlots {
 		voters[slot].Slot = slot
 	}
 	voters[0].Seal = current[0].Hash()

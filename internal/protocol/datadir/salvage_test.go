@@ -33,8 +33,8 @@ func succeed(t *testing.T, err error) {
 
 // foundedBy returns a replica that has been through some foundings, each by an operator or not.
 func foundedBy(operator ...bool) *replica.Replica {
-	var voters [roster.Slots]roster.Occupant
-	for slot := range voters {
+	var voters roster.BySlot[roster.Occupant]
+	for slot := range roster.DataSlots {
 		voters[slot].Slot = slot
 	}
 	r := replica.New(0)

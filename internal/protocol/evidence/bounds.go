@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"example.com/muster/internal/protocol/roster"
 )
 
 // TermCeiling is the highest term that is taken on a peer's word. No group gets near it, and far more
@@ -26,10 +24,10 @@ const (
 
 // Check verifies that each promiser is in its own slot's place, and that they are a quorum.
 func (b *Ballot) Check() error {
-	if len(b.Present()) < roster.Quorum {
+	if !b.Shape().Commits(len(b.Present())) {
 		return errors.New("a ballot has too few promisers")
 	}
-	for slot, p := range b.Promisers {
+	for slot, p := range b.Promisers.All() {
 		if p.Slot != slot {
 			return fmt.Errorf("a ballot has slot %d in the place of slot %d", p.Slot, slot)
 		}
@@ -75,15 +73,16 @@ func (s *Summary) mayHide(term uint64) bool {
 	return s.Abridged && (len(s.Forks) == maxForks || len(s.Ballots) == 0 || s.Ballots[len(s.Ballots)-1].Term > term)
 }
 
-// Dead reports whether so many of a ballot's promisers have ended that the rest can never be a quorum.
+// Dead reports whether so many of a ballot's promisers have ended that the rest can never be a quorum, nor be unsound
+// slots too many for a later roll call.
 func (s *Survey) Dead(b *Ballot) bool {
 	mayLive := 0
-	for _, p := range b.Promisers {
+	for _, p := range b.Promisers.All() {
 		if !s.hasEnded(p) {
 			mayLive++
 		}
 	}
-	return mayLive < roster.Quorum
+	return !b.Shape().Blocks(mayLive)
 }
 
 func cut[T any](list []T, limit int) []T { return list[:min(len(list), limit)] }

@@ -18,7 +18,7 @@ import "example.com/muster/internal/protocol/roster"
 //
 // What is true has been committed by three slots, so a second report is easy to
 // get. The exception is word of a fork in a group with no records, since one survivor may be all that knows of it.
-type Reports [roster.Slots]Statement
+type Reports [roster.MaxSlots]Statement
 
 // A Statement is the last roster that a slot sent, the last term that it said it had promised, and the last fork that it told of.
 type Statement struct {
@@ -55,13 +55,19 @@ func (rs *Reports) Forked(f Fork) bool {
 
 // Running reports whether a quorum of slots have answered from an era.
 func (rs *Reports) Running(era roster.Founding) bool {
+	shape := roster.Five
 	inEra := func(said Statement) bool { return said.Roster != nil && said.Roster.Founding().Is(era) }
-	return rs.count(inEra) >= roster.Quorum
+	for _, said := range rs {
+		if inEra(said) {
+			shape = max(shape, said.Roster.Shape())
+		}
+	}
+	return shape.Commits(rs.count(inEra))
 }
 
 // Promised reports whether enough slots have promised a ballot's term. It allows for one lost message.
 func (rs *Reports) Promised(b *Ballot) bool {
-	return rs.count(func(said Statement) bool { return said.Promised == b.Term }) >= max(roster.Quorum, len(b.Present())-1)
+	return rs.count(func(said Statement) bool { return said.Promised == b.Term }) >= max(b.Shape().Quorum(), len(b.Present())-1)
 }
 
 func (rs *Reports) count(test func(Statement) bool) (count int) {

@@ -15,8 +15,8 @@ func TestOnlyFinalNoticesOfTheLatestVotersExcuseASplit(t *testing.T) {
 		"of claimants":      {false, true, true},
 		"of earlier voters": {true, false, true},
 	} {
-		best, v := &roster.Roster{Era: 7}, Verdict{}
-		for slot := range roster.Slots {
+		best, v := &roster.Roster{Era: 7}, Verdict{Chosen: make([]*Candidate, roster.DataSlots)}
+		for slot := range roster.DataSlots {
 			_, key, _ := ed25519.GenerateKey(nil)
 			notice := SignShutdown(key)
 			notice.Final = c.final

@@ -28,7 +28,7 @@ func TestWhichOfTwoHistoriesIsOutvoted(t *testing.T) {
 	} {
 		s := Survey{}
 		for i, log := range c.logs {
-			p := roster.Process{Slot: i % roster.Slots, Boot: roster.BootKey{byte(i + 1)}}
+			p := roster.Process{Slot: i % roster.DataSlots, Boot: roster.BootKey{byte(i + 1)}}
 			s.Respondents = append(s.Respondents, Respondent{Process: p, Storage: log})
 		}
 		if _, outvoted := s.bestLog(nil); !slices.Equal(slotsOf(outvoted), c.outvoted) {

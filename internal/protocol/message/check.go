@@ -2,6 +2,7 @@ package message
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -53,22 +54,22 @@ func checkProtobuf(b []byte) error {
 }
 
 // checkAll applies checkOne to a value and to every struct inside it, so that a new field cannot be overlooked.
-func checkAll(v reflect.Value) (err error) {
+func checkAll(v reflect.Value, widest roster.Shape) (err error) {
 	switch v.Kind() {
 	case reflect.Pointer:
 		if !v.IsNil() {
-			err = checkAll(v.Elem())
+			err = checkAll(v.Elem(), widest)
 		}
 	case reflect.Slice, reflect.Array:
 		for i := 0; err == nil && i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
-			err = checkAll(v.Index(i))
+			err = checkAll(v.Index(i), widest)
 		}
 	case reflect.Struct:
 		if v.CanInterface() {
-			err = checkOne(v.Addr().Interface())
+			err = cmp.Or(checkSlots(v.Addr().Interface(), widest), checkOne(v.Addr().Interface()))
 		}
 		for i := 0; err == nil && i < v.NumField(); i++ {
-			err = checkAll(v.Field(i))
+			err = checkAll(v.Field(i), widest)
 		}
 	}
 	return err
@@ -76,6 +77,28 @@ func checkAll(v reflect.Value) (err error) {
 
 // maxGeneration leaves a Raft id room for its slot, and keeps it clear of those that Raft reserves.
 const maxGeneration = 1 << 60
+
+var errNoSuchSlot = errors.New("message names a slot that the group does not have")
+
+func checkSlots(value any, widest roster.Shape) error {
+	last := 0
+	switch v := value.(type) {
+	case *roster.Process:
+		last = v.Slot
+	case *roster.Incarnation:
+		last = v.Slot
+	case *roster.Event:
+		last = v.Slot
+	case *BeginEra:
+		last = len(v.Voters.All()) - 1
+	case interface{ Shape() roster.Shape }:
+		last = v.Shape().Slots() - 1
+	}
+	if !widest.Has(last) {
+		return errNoSuchSlot
+	}
+	return nil
+}
 
 func checkOne(value any) error {
 	switch v := value.(type) {

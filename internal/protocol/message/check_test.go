@@ -19,7 +19,7 @@ func TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse(t *testing.T) {
 	withJSON := func(body Body, text string) []byte { return append(wire(body)[:wireHeader], text...) }
 	var long roster.Roster
 	long.Seats[2].Learner.Addr = strings.Repeat("a", 300)
-	noSuchSlot := evidence.Ballot{Promisers: [roster.Slots]roster.Process{{}, {Slot: 1}, {Slot: 2}, {Slot: 3}, {Slot: 5}}}
+	noSuchSlot := evidence.Ballot{Promisers: roster.BySlot[roster.Process]{{}, {Slot: 1}, {Slot: 2}, {Slot: 3}, {Slot: 5}}}
 	for name, b := range map[string][]byte{
 		"a ballot of slot 5":          wire(&Prepare{Ballot: noSuchSlot}),
 		"a sender of slot 7":          Append(nil, Message{Sender: roster.Incarnation{Slot: 7}, Body: &Hello{}}),
@@ -36,7 +36,7 @@ func TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse(t *testing.T) {
 		"messages inside a message":   wire(&Raft{Message: &pb.Message{Responses: []*pb.Message{{}}}}),
 		"a snapshot inside a message": wire(&Raft{Message: &pb.Message{Snapshot: &pb.Snapshot{}}}),
 	} {
-		if _, err := Parse(b); err == nil {
+		if _, err := Parse(b, roster.Five); err == nil {
 			t.Errorf("[parse] %s parses", name)
 		}
 	}
@@ -45,9 +45,9 @@ func TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse(t *testing.T) {
 // Otherwise a thief who filled a disk with ballots would silence its voter for good.
 func TestTheLargestHonestAnswerParses(t *testing.T) {
 	const many = 10_000
-	var five [roster.Slots]roster.Process
-	var voters [roster.Slots]roster.Occupant
-	for slot := range five {
+	var five roster.BySlot[roster.Process]
+	var voters roster.BySlot[roster.Occupant]
+	for slot := range roster.DataSlots {
 		five[slot] = roster.Process{Slot: slot, Addr: strings.Repeat("a", 260), Bound: strings.Repeat("b", 80)}
 		voters[slot].Process = five[slot]
 	}
@@ -55,7 +55,7 @@ func TestTheLargestHonestAnswerParses(t *testing.T) {
 	for era := range uint64(100) {
 		r.Found(roster.Founding{Era: math.MaxUint64 - era, ID: roster.FoundingID{1}}, voters)
 	}
-	r.Former = slices.Repeat(five[:], 3)
+	r.Former = slices.Repeat(five.All(), 3)
 	s := evidence.Summary{
 		Roster: &r, Seals: make([]roster.SealHash, many),
 		Ballots:   slices.Repeat([]evidence.Ballot{{Term: math.MaxUint64, Promisers: five}}, many),
@@ -63,8 +63,8 @@ func TestTheLargestHonestAnswerParses(t *testing.T) {
 		Forks:     slices.Repeat([]Fork{{Older: math.MaxUint64, Newer: math.MaxUint64, Unfenced: true}}, many),
 	}
 	s.Abridge()
-	for _, body := range []Body{&Answer{Storage: s, Known: slices.Repeat(five[:], 20)}, &Rejected{Roster: r}} {
-		if _, err := Parse(Append(nil, Message{Body: body})); err != nil {
+	for _, body := range []Body{&Answer{Storage: s, Known: slices.Repeat(five.All(), 20)}, &Rejected{Roster: r}} {
+		if _, err := Parse(Append(nil, Message{Body: body}), roster.Five); err != nil {
 			t.Error(err)
 		}
 	}

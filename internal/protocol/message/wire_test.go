@@ -31,7 +31,7 @@ func TestEveryKindOfMessageSurvivesTheWire(t *testing.T) {
 	for _, m := range sampleMessages() {
 		wire := Append(nil, m)
 		want := bytes.Clone(wire)
-		got, err := Parse(wire)
+		got, err := Parse(wire, roster.Five)
 		clear(wire)
 		if err != nil || got.Sender != m.Sender || got.Receiver != m.Receiver || !bytes.Equal(Append(nil, got), want) {
 			t.Errorf("%T came back as %+v, %v", m.Body, got, err)
@@ -44,7 +44,7 @@ func TestABusyLeadersTurnSurvivesWhateverSharesItsByte(t *testing.T) {
 	wire := Append(nil, Message{Body: &Raft{Turn: 4, Message: &pb.Message{}}})
 	for rest := range byte(32) {
 		wire[wireHeader] = wire[wireHeader]&7 | rest<<3
-		m, err := Parse(wire)
+		m, err := Parse(wire, roster.Five)
 		if got, _ := m.Body.(*Raft); err != nil || got.Idle || got.Turn != 4 {
 			t.Errorf("beside %d it came back as %+v, %v", rest, got, err)
 		}
@@ -56,8 +56,8 @@ func FuzzParseMessage(f *testing.F) {
 		f.Add(Append(nil, m))
 	}
 	f.Fuzz(func(t *testing.T, wire []byte) {
-		if m, err := Parse(wire); err == nil {
-			if _, err := Parse(Append(nil, m)); err != nil {
+		if m, err := Parse(wire, roster.Five); err == nil {
+			if _, err := Parse(Append(nil, m), roster.Five); err != nil {
 				t.Fatalf("what was parsed cannot be sent on: %v", err)
 			}
 		}

@@ -56,7 +56,7 @@ func NewGrant(fleet string, firstGroups, group int, h *witness.Holdings, operato
 }
 
 func (g *Grant) check() error {
-	if g.Salvage != nil && (g.Salvage.Founder < 0 || g.Salvage.Founder >= roster.Slots) {
+	if g.Salvage != nil && (g.Salvage.Founder < 0 || g.Salvage.Founder >= roster.MaxSlots) {
 		return errors.New("the order's founder has no slot")
 	}
 	err := cmp.Or(g.Holdings.Check(), keyspace.CheckRanges(g.Carried))

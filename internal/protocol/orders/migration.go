@@ -14,9 +14,9 @@ import (
 
 // A Migration is what a [Plan] would be if the group needed no witnesses, and so what a [Migrate] goes by.
 type Migration struct {
-	Slots  [roster.Slots]PlanSlot `json:"slots"`
-	Winner int                    `json:"winner"`
-	Doubts []string               `json:"doubts,omitempty"`
+	Slots  roster.BySlot[PlanSlot] `json:"slots"`
+	Winner int                     `json:"winner"`
+	Doubts []string                `json:"doubts,omitempty"`
 	// Log describes the winner's, for comparison with the marks that an earlier release has left.
 	Log history.History `json:"log"`
 	// Marks are those by which that release had latched the group.
@@ -36,7 +36,7 @@ func NewMigration(fleet string, group, slot int, verdict *evidence.Verdict) *Mig
 		m.Marks = append(m.Marks, c.Storage.Marks...)
 		if r := c.Storage.Roster; r != nil && slot == m.Winner {
 			m.Log = history.History{Foundings: r.Foundings, End: c.Storage.Last}
-			for _, seat := range r.Seats {
+			for _, seat := range r.Seats.All() {
 				m.Unmarked = m.Unmarked || seat.Voter.Level >= session.WitnessLevel
 			}
 		}

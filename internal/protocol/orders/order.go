@@ -41,8 +41,8 @@ type Order struct {
 	Fleet string `json:"fleet"`
 	Group int    `json:"group"`
 	// Ballot and Logs are the evidence that a form or recover was confirmed against.
-	Ballot evidence.Ballot               `json:"pledge,omitzero"`
-	Logs   [roster.Slots]storage.EntryID `json:"logs,omitzero"`
+	Ballot evidence.Ballot                `json:"pledge,omitzero"`
+	Logs   roster.BySlot[storage.EntryID] `json:"logs,omitzero"`
 	// Outvoted are the slots whose logs may not win. See [PlanSlot].
 	Outvoted []int `json:"outvoted,omitempty"`
 	// Claimant is who is to have the slot after a replace, or the leader that is to enrol its group.
@@ -88,9 +88,9 @@ func EnrolOrder(fleet string, group int, leader roster.BootKey) Order {
 // RestoreOrder returns the unsigned order that empties a group for a restore. It needs no
 // survey, since no evidence could change its outcome. It must be given to the coordinator.
 func RestoreOrder(
-	fleet string, group int, id string, five [roster.Slots]roster.Process, coordinator int, term uint64, wall time.Time,
+	fleet string, group int, id string, five roster.BySlot[roster.Process], coordinator int, term uint64, wall time.Time,
 ) Order {
-	ballot := evidence.Ballot{Promisers: five, Term: orderTerm(term, wall, coordinator)}
+	ballot := evidence.Ballot{Promisers: five, Term: orderTerm(term, wall, coordinator, five.Shape())}
 	return Order{Kind: Restore, Fleet: fleet, Group: group, Ballot: ballot, Restore: id}
 }
 
@@ -100,12 +100,12 @@ const unseenTerms = 1 << 16
 // orderTerm returns a term of the coordinator's that is above the highest known. It is also above
 // the wall clock in milliseconds, so that it outranks eras which the operator could not see. If the group's
 // terms are ahead of that clock, those eras are too, and only a wide margin can outrank them.
-func orderTerm(highest uint64, wall time.Time, coordinator int) uint64 {
+func orderTerm(highest uint64, wall time.Time, coordinator int, shape roster.Shape) uint64 {
 	now := uint64(max(wall.UnixMilli(), 0))
 	if highest > now {
 		highest += unseenTerms
 	}
-	return evidence.TermAbove(max(highest, now), coordinator)
+	return evidence.TermAbove(max(highest, now), coordinator, shape)
 }
 
 // Sign signs the order with the operator's credential.

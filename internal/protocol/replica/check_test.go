@@ -16,8 +16,8 @@ import (
 )
 
 func founded() *Replica {
-	var voters [roster.Slots]roster.Occupant
-	for slot := range voters {
+	var voters roster.BySlot[roster.Occupant]
+	for slot := range roster.DataSlots {
 		voters[slot].Slot = slot
 	}
 	r := New(1)

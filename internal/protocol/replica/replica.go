@@ -89,7 +89,7 @@ func (r *Replica) applyTail(index uint64) {
 // Found begins an era. It applies the whole log, committed or not, and then
 // the founding entry, which seats the five voters.
 func (r *Replica) Found(
-	id roster.FoundingID, term uint64, byOperator bool, voters [roster.Slots]roster.Occupant, wall time.Time,
+	id roster.FoundingID, term uint64, byOperator bool, voters roster.BySlot[roster.Occupant], wall time.Time,
 ) {
 	r.applyTail(^uint64(0))
 	f := roster.Founding{Era: term, Index: r.Applied.Index + 1, LastTerm: r.Applied.Term}

@@ -33,8 +33,8 @@ func BenchmarkRestart(b *testing.B) {
 		return own
 	}
 	r := New(1)
-	var voters [roster.Slots]roster.Occupant
-	for slot := range voters {
+	var voters roster.BySlot[roster.Occupant]
+	for slot := range roster.DataSlots {
 		voters[slot] = roster.Occupant{Process: roster.Process{Slot: slot}, Generation: 1}
 	}
 	r.Found(roster.FoundingID{}, 1, true, voters, time.Time{})

@@ -44,8 +44,8 @@ func TestATrailLeadsOnOnlyFromItsOwnEntries(t *testing.T) {
 
 func TestRaftIsNeverGivenAFounding(t *testing.T) {
 	r := New(1)
-	var voters [roster.Slots]roster.Occupant
-	for slot := range voters {
+	var voters roster.BySlot[roster.Occupant]
+	for slot := range roster.DataSlots {
 		voters[slot].Slot = slot
 	}
 	r.Found(roster.FoundingID{1}, 1, false, voters, time.Time{})

@@ -72,7 +72,7 @@ const maxAddr, maxBound = 260, 80
 func (p Process) Check() error {
 	odd := func(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune(`"\<>&`, r) }
 	switch {
-	case p.Slot < 0 || p.Slot >= Slots:
+	case p.Slot < 0 || p.Slot >= MaxSlots:
 		return fmt.Errorf("there is no slot %d", p.Slot)
 	case len(p.Addr) > maxAddr || len(p.Bound) > maxBound || strings.ContainsFunc(p.Addr+p.Bound, odd):
 		return fmt.Errorf("%.40q or %.40q is no address", p.Addr, p.Bound)

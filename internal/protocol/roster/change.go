@@ -38,7 +38,7 @@ type Change struct {
 	Basis   Basis    `json:"basis,omitzero"`
 	// Reached is, in a Progress, each seat's Reached. A leader proposes one change
 	// at a time, so the voters are still those that it was looking at.
-	Reached [Slots]uint64 `json:"reached,omitzero"`
+	Reached BySlot[uint64] `json:"reached,omitzero"`
 	// Record is what a step of the list is about.
 	Record witness.Ref `json:"record,omitzero"`
 	// Records are, in an Enrol, the group's first, and TailKey is the key for their tails.
@@ -62,12 +62,12 @@ const maxHistory = 32
 // Apply makes the change found at a log index, and reports whether it changed
 // a seat. Leaders repeat a proposal until it shows, so many do not.
 func (r *Roster) Apply(index uint64, c Change) bool {
-	if c.Subject.Slot < 0 || c.Subject.Slot >= Slots || r.Judge(FromRaftID(r.Era, c.Proposer)).Refused() {
+	if !r.Shape().Has(c.Subject.Slot) || r.Judge(FromRaftID(r.Era, c.Proposer)).Refused() {
 		return false
 	}
 	if c.Step == Progress {
 		// An older build finds that this step has no effect. So it must leave the versions and Raft alone.
-		for slot, reached := range c.Reached {
+		for slot, reached := range c.Reached[:r.Slots()] {
 			r.Seats[slot].Reached = max(r.Seats[slot].Reached, reached)
 		}
 		return false

@@ -41,11 +41,11 @@ const (
 	// MaxFoundings bounds Roster.Foundings, and Roster.Earlier.
 	MaxFoundings = 32
 	// maxFormer allows for a few roll calls in quick succession.
-	maxFormer = 3 * Slots
+	maxFormer = 3 * DataSlots
 )
 
-// Found begins an era with five new incarnations. It gives them their generations.
-func (r *Roster) Found(f Founding, voters [Slots]Occupant) {
+// Found begins an era with a new incarnation in each slot. It gives them their generations.
+func (r *Roster) Found(f Founding, voters BySlot[Occupant]) {
 	before := *r
 	r.Era = f.Era
 	dropped := max(0, len(r.Foundings)+1-MaxFoundings)
@@ -64,7 +64,7 @@ func (r *Roster) Found(f Founding, voters [Slots]Occupant) {
 			r.Former = appendBounded(slices.DeleteFunc(slices.Clone(r.Former), samePlace), p, maxFormer)
 		}
 	}
-	for slot, voter := range voters {
+	for slot, voter := range voters.All() {
 		old := r.Seats[slot]
 		var since Revision
 		if voter.IsAbsent() {

@@ -32,7 +32,7 @@ func (s Standing) String() string {
 // It refuses a process that has had a slot and lost it. A copy that is refused
 // the slot in the first place never gets an incarnation, and so never comes here.
 func (r *Roster) Judge(i Incarnation) Standing {
-	if i.Generation == 0 || i.Slot < 0 || i.Slot >= Slots {
+	if i.Generation == 0 || !r.Shape().Has(i.Slot) {
 		return Impostor
 	}
 	seat := &r.Seats[i.Slot]

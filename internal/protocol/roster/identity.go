@@ -9,14 +9,6 @@ import (
 	"example.com/muster/internal/store/binfmt"
 )
 
-const (
-	// Slots is the number of voter positions in a group.
-	Slots = 5
-	// Quorum is the number of slots that a vote or a commit needs. It is the same
-	// between a retire and a seat, when Raft's configuration has only four voters.
-	Quorum = 3
-)
-
 // A BootKey is the public half of a key pair that exists only in one
 // process's memory. It is the one thing that no copy of a disk has.
 type BootKey [ed25519.PublicKeySize]byte

@@ -3,7 +3,7 @@ package roster
 // A Preference says who should lead a group. Voters may disagree on it, and no vote depends on it.
 type Preference struct {
 	// Order lists the slots, the best leader first.
-	Order [Slots]int
+	Order []int
 	// AtHome marks the slots that are near the group's clients, and Shunned those that should lead only while no other can.
-	AtHome, Shunned [Slots]bool
+	AtHome, Shunned [MaxSlots]bool
 }

@@ -1,4 +1,4 @@
-// Package roster records who holds each of a group's five slots, and judges
+// Package roster records who holds each of a group's slots, and judges
 // whether an incarnation still counts.
 //
 // A Roster is replicated state. It changes in two ways only: by a committed
@@ -73,10 +73,10 @@ const (
 	Replacement Basis = "replacement" // an operator named it
 )
 
-// A Roster is the five seats of one era.
+// A Roster is the seats of one era.
 type Roster struct {
-	Era   uint64      `json:"era"`
-	Seats [Slots]Seat `json:"seats"`
+	Era   uint64       `json:"era"`
+	Seats BySlot[Seat] `json:"seats"`
 	// Foundings began this era and those that led to it, oldest first, back to
 	// when an operator last formed or recovered the group.
 	Foundings []Founding `json:"foundings,omitempty"`
@@ -108,6 +108,12 @@ type Roster struct {
 	History []Event `json:"history,omitempty"`
 }
 
+// Shape returns the group's.
+func (r *Roster) Shape() Shape { return r.Seats.Shape() }
+
+// Slots returns the number of the group's slots.
+func (r *Roster) Slots() int { return r.Shape().Slots() }
+
 // Incarnation returns the incarnation that an occupant is in this era.
 func (r *Roster) Incarnation(o Occupant) Incarnation {
 	return Incarnation{Era: r.Era, Generation: o.Generation, Slot: o.Slot}
@@ -129,7 +135,7 @@ func (r *Roster) Occupant(i Incarnation) (Occupant, bool) {
 
 // Members returns the Raft ids of the voters and the learners.
 func (r *Roster) Members() (voters, learners []uint64) {
-	for _, seat := range r.Seats {
+	for _, seat := range r.Seats.All() {
 		if seat.Voter.Exists() && !seat.Retired {
 			voters = append(voters, r.Incarnation(seat.Voter).RaftID())
 		}
@@ -142,7 +148,7 @@ func (r *Roster) Members() (voters, learners []uint64) {
 
 // Processes returns the voters, retired or not, and the learners. An absent voter is no process.
 func (r *Roster) Processes() (all []Process) {
-	for i := range r.Seats {
+	for i := range r.Seats.All() {
 		for _, o := range [...]Occupant{r.Seats[i].Voter, r.Seats[i].Learner} {
 			if o.Exists() && !o.IsAbsent() {
 				all = append(all, o.Process)
@@ -163,7 +169,7 @@ func (r *Roster) LastChange() Event { return r.History[len(r.History)-1] }
 
 // Vacant reports whether some slot is between retire and seat.
 func (r *Roster) Vacant() bool {
-	for i := range r.Seats {
+	for i := range r.Seats.All() {
 		if r.Seats[i].Retired {
 			return true
 		}
@@ -171,10 +177,10 @@ func (r *Roster) Vacant() bool {
 	return false
 }
 
-// Check verifies what makes a quorum three distinct slots: every slot has one
+// Check verifies what makes a quorum one of distinct slots: every slot has one
 // voter, and at most one of them is retired.
 func (r *Roster) Check() error {
-	for slot, seat := range r.Seats {
+	for slot, seat := range r.Seats.All() {
 		voter, learner := seat.Voter, seat.Learner
 		latest := learner.Generation == seat.Issued && learner.Generation > voter.Generation
 		switch {
@@ -186,7 +192,7 @@ func (r *Roster) Check() error {
 			return fmt.Errorf("slot %d is vacant with nobody to seat", slot)
 		}
 	}
-	if voters, _ := r.Members(); len(voters) < Slots-1 {
+	if voters, _ := r.Members(); len(voters) < r.Slots()-1 {
 		return fmt.Errorf("only %d slots have a voter", len(voters))
 	}
 	return checkRecords(r.Records)

@@ -11,8 +11,8 @@ import (
 const era = 10
 
 func founded() Roster {
-	var voters [Slots]Occupant
-	for slot := range voters {
+	var voters BySlot[Occupant]
+	for slot := range DataSlots {
 		voters[slot].Process = Process{Slot: slot, Boot: BootKey{byte(slot + 1)}}
 	}
 	var r Roster
@@ -82,8 +82,8 @@ func TestASenderMustProveItsSlotAndBootKey(t *testing.T) {
 func TestOnlyWhatAnAutomaticRollCallLeftBehindIsAFork(t *testing.T) {
 	r := founded()
 	first := r.Founding()
-	voters := [Slots]Occupant{}
-	for slot, seat := range r.Seats {
+	voters := BySlot[Occupant]{}
+	for slot, seat := range r.Seats.All() {
 		voters[slot] = seat.Voter
 	}
 	r.Found(Founding{Era: 20, Index: 101, LastTerm: 12}, voters)
@@ -117,7 +117,7 @@ func TestNoSequenceOfChangesReopensTheGate(t *testing.T) {
 			if err := json.Unmarshal(saved, &decoded); err != nil || !reflect.DeepEqual(decoded, before) {
 				t.Fatalf("a copy of the roster changed, or did not survive JSON: %v", err)
 			}
-			for slot, seat := range r.Seats {
+			for slot, seat := range r.Seats.All() {
 				for generation := uint64(1); generation <= seat.Issued; generation++ {
 					i := Incarnation{era, generation, slot}
 					if closed[i] && !r.Judge(i).Refused() {

@@ -133,7 +133,7 @@ func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
 // isNamesake reports whether a claimant may be getting a voter's clients. One
 // that has simply been started in a dead voter's place is not.
 func (l *leader) isNamesake(claimant roster.Process) bool {
-	for _, seat := range l.Roster.Seats {
+	for _, seat := range l.Roster.Seats.All() {
 		if h := seat.Voter; claimant.SharesName(h.Process) {
 			c := l.contact(l.Roster.Incarnation(h))
 			alive := h.Boot == l.self.Boot || !c.disconnected && l.beat.MayBeAlive(c.heardAt)

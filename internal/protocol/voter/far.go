@@ -57,8 +57,8 @@ func (n *node) hearOfFarSite(term, stored uint64, applies bool) {
 }
 
 // farSlots goes by where each slot's voter runs now, which may not be its home.
-func (n *node) farSlots() (far [roster.Slots]bool) {
-	for slot := 0; n.cfg.IsFar != nil && slot < roster.Slots; slot++ {
+func (n *node) farSlots() (far [roster.MaxSlots]bool) {
+	for slot := 0; n.cfg.IsFar != nil && slot < n.Roster.Slots(); slot++ {
 		voter := &n.Roster.Seats[slot].Voter
 		far[slot] = !voter.IsAbsent() && n.cfg.IsFar(voter.Process)
 	}

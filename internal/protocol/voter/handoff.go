@@ -64,7 +64,7 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	inThisSlot := func(i roster.Incarnation) bool { return i.Slot == learner.Slot }
 	healthy := l.healthyVoters(h.target)
 	incumbentHealthy := slices.ContainsFunc(healthy, inThisSlot)
-	dispensable := len(slices.DeleteFunc(healthy, inThisSlot)) >= roster.Quorum
+	dispensable := l.Roster.Shape().Commits(len(slices.DeleteFunc(healthy, inThisSlot)))
 	timer := l.timeLearner(seat, h, incumbentHealthy && !dispensable)
 
 	retire := func() {

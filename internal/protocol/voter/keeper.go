@@ -146,7 +146,7 @@ func (c *recordCall) Done(*Request, *Refusal) {
 	} else if c.reply.Op == witness.Read {
 		c.reply.Quiet = c.quiet()
 		if ago, seen := c.keeper.relayed.Ago(c.clock, c.group); seen {
-			c.reply.LinkedQuiet = slices.Repeat([]time.Duration{ago}, roster.Slots)
+			c.reply.LinkedQuiet = slices.Repeat([]time.Duration{ago}, roster.DataSlots)
 		}
 	}
 	c.done(c.reply)

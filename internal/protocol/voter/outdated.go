@@ -41,7 +41,7 @@ func (e *env) refusesOutdated(others ...roster.Occupant) bool {
 
 // refusesRoster is refusesOutdated for a roster's voters, apart from the one that this process would succeed.
 func (e *env) refusesRoster(r *roster.Roster) bool {
-	for slot, seat := range r.Seats {
+	for slot, seat := range r.Seats.All() {
 		if slot != e.cfg.Slot && e.refusesOutdated(seat.Voter) {
 			return true
 		}
@@ -57,7 +57,7 @@ func (e *env) dropsAsOutdated(m message.Message) bool {
 	case *message.Answer: // only the answer to a recheck has a seal and a level
 		return body.Seal != roster.SealHash{} && e.refusesOutdated(roster.Occupant{Process: m.From, Level: body.Level})
 	case *message.BeginEra:
-		return e.refusesOutdated(body.Voters[:]...)
+		return e.refusesOutdated(body.Voters.All()...)
 	case *message.Ruling: // an outdated leader does not say by which entry it refuses, so it may have been deposed
 		return body.Refusal != "" && body.At.Era == 0 && e.refusesOutdated(roster.Occupant{Process: m.From})
 	}

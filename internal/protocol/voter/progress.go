@@ -32,7 +32,7 @@ func (l *leader) recordProgress() {
 	}
 	news := false
 	change := roster.Change{Step: roster.Progress, Proposer: l.me.RaftID()}
-	for slot := range l.Roster.Seats {
+	for slot := range l.Roster.Seats.All() {
 		// An entry that is not committed may yet be cut from an honest log.
 		change.Reached[slot] = min(l.match(l.Roster.VoterOf(slot)), l.Applied.Index, p.lastWrite)
 		news = news || change.Reached[slot] > l.Roster.Seats[slot].Reached

@@ -21,7 +21,7 @@ func (v *Voter) checkNames() {
 		}
 	}
 	if l := v.leader(); l != nil {
-		for slot := range l.Roster.Seats {
+		for slot := range l.Roster.Seats.All() {
 			v.known.Names.Check(v.clock, l.Roster.Seats[slot].Voter.Process, locate)
 		}
 	} else if leader, ok := v.role.leaderHint(); ok {
@@ -73,7 +73,7 @@ func (v *Voter) redirect() (string, bool) {
 
 // Unseen returns, by slot, the bound client addresses of the silent processes that a latched voter fears may be a quorum.
 // If they are one, and their names have passed to others, a client has no other way to them.
-func (v *Voter) Unseen() (addrs [roster.Slots]string) {
+func (v *Voter) Unseen() (addrs [roster.MaxSlots]string) {
 	for _, p := range v.coordinator.finding.unseen {
 		if v.coordinator.latched() && p.DirectAddr() != p.Addr {
 			addrs[p.Slot] = p.DirectAddr()

@@ -46,7 +46,7 @@ func (rs *relays) answer(m *message.Relay) {
 	done := (*rs)[i].done
 	*rs = slices.Delete(*rs, i, i+1)
 	if reply.Op == witness.Read {
-		reply.LinkedQuiet = slices.Repeat([]time.Duration{reply.Quiet}, roster.Slots)
+		reply.LinkedQuiet = slices.Repeat([]time.Duration{reply.Quiet}, roster.DataSlots)
 	}
 	done(reply)
 }

@@ -2,8 +2,6 @@ package voter
 
 import (
 	"time"
-
-	"example.com/muster/internal/protocol/roster"
 )
 
 // logStall says what the oldest round waits for, if it has waited long.
@@ -24,7 +22,7 @@ func (l *leader) logStall() {
 	if !due {
 		return
 	}
-	var stored [roster.Slots]uint64
+	stored := make([]uint64, l.Roster.Slots())
 	for slot := range stored {
 		stored[slot] = l.match(l.Roster.VoterOf(slot))
 	}

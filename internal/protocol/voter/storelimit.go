@@ -20,7 +20,7 @@ func (m *member) announceStoreLimit() {
 		return
 	}
 	m.nextLimitNotice = m.clock.NextLimitNotice()
-	for slot := range roster.Slots {
+	for slot := range m.Roster.Slots() {
 		if slot != m.me.Slot {
 			m.sendTo(m.Roster.VoterOf(slot), &message.Hello{StoreLimit: m.cfg.StoreLimit})
 		}

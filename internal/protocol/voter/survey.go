@@ -46,11 +46,11 @@ func (s *survey) askEveryone() {
 }
 
 func (s *survey) timedOut() bool {
-	var answered [roster.Slots]bool
+	var answered [roster.MaxSlots]bool
 	for _, r := range s.Respondents {
 		answered[r.Slot] = true
 	}
-	return s.timer.Over(!slices.Contains(answered[:], false))
+	return s.timer.Over(!slices.Contains(answered[:s.clock.Shape.Slots()], false))
 }
 
 // add records an answer, and asks any processes that it has revealed.

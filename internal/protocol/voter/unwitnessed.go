@@ -33,7 +33,7 @@ func (l *leader) whyUnwitnessed() string {
 }
 
 func (l *leader) appeal(h *message.Hello) {
-	for slot := range roster.Slots {
+	for slot := range l.Roster.Slots() {
 		if slot != l.me.Slot {
 			l.sendTo(l.Roster.VoterOf(slot), h)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/roster"
@@ -76,7 +75,7 @@ type Config struct {
 	Routes      func() *routes.Map
 	Group, Slot int
 	// Preference, if set, gives a group's slots in the order in which they campaign.
-	Preference func(group int) [roster.Slots]int
+	Preference func(group int) []int
 	// Fleet, if set, is the fleet's name, by which a client knows that an address still leads to its own.
 	Fleet string
 	// Addr is this voter's client address, as advertised.
@@ -88,7 +87,7 @@ type Config struct {
 	// InTouch, if set, is [routes.Gossip.InTouch].
 	InTouch func() bool
 	// Unseen, if set, is [voter.Voter.Unseen].
-	Unseen func() [fleet.Slots]string
+	Unseen func() [roster.MaxSlots]string
 	// UnaccountedEra, if set, is [voter.Voter.UnaccountedEra].
 	UnaccountedEra func() uint64
 	// MaxBytes is the size of store at which writes that grow it get OOM.

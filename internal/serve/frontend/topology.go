@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
@@ -27,8 +28,8 @@ const maxNodes = 100
 // at once after a failover.
 type topology struct {
 	version  uint64
-	silent   [fleet.Slots]bool   // see silentSlots
-	unseen   [fleet.Slots]string // see Config.Unseen
+	silent   [fleet.Slots]bool       // see silentSlots
+	unseen   [roster.MaxSlots]string // see Config.Unseen
 	rendered map[form][]byte
 	// anchors are those of keyspace.
 	anchors  []string
@@ -75,7 +76,7 @@ func (c *Conn) replyTopology(name string, render func(*Service, resp.Encoder, *r
 	}
 	s := c.service
 	t, m, silent := &s.topology, s.cfg.Routes(), s.silentSlots()
-	var unseen [fleet.Slots]string
+	var unseen [roster.MaxSlots]string
 	if s.cfg.Unseen != nil {
 		unseen = s.cfg.Unseen()
 	}

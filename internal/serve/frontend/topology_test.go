@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -91,8 +91,8 @@ func TestARedirectToIPv6HasBracketsOnlyForTheGoClient(t *testing.T) {
 }
 
 func TestVotersThatMayServeUnseenAreListedEvenWithoutFollowers(t *testing.T) {
-	unseen := [fleet.Slots]string{"10.8.8.0:7000", "10.8.8.1:7000", "10.8.8.2:7000"}
-	s, _ := newService(21, Config{Unseen: func() [fleet.Slots]string { return unseen }})
+	unseen := [roster.MaxSlots]string{"10.8.8.0:7000", "10.8.8.1:7000", "10.8.8.2:7000"}
+	s, _ := newService(21, Config{Unseen: func() [roster.MaxSlots]string { return unseen }})
 	w := dial(s)
 	w.send(frame("CLIENT", "SETINFO", "LIB-NAME", "rueidis"))
 	for _, form := range []string{"SLOTS", "SHARDS", "NODES"} {

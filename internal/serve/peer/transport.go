@@ -103,7 +103,7 @@ type Transport struct {
 	probing, locating map[roster.Process]bool
 	stats             Stats
 	// strangersPaidAt is, for each slot, when its strangers' charges will have run off.
-	strangersPaidAt [roster.Slots]time.Duration
+	strangersPaidAt [roster.MaxSlots]time.Duration
 	// revoked is the last function given to Revoke, if any.
 	revoked func(*x509.Certificate) bool
 

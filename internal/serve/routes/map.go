@@ -27,7 +27,8 @@ import (
 	"example.com/muster/internal/store/keyspace"
 )
 
-const slots = 5
+// slots are those of a data group. Witnesses are not in the map.
+const slots = roster.DataSlots
 
 // A Stamp orders what is said about one group, without any clock.
 type Stamp struct {

@@ -38,7 +38,7 @@ func TestARequestGoesOnlyToItsCallee(t *testing.T) {
 	addr := fleet.JoinAddr("127.0.0.1", ln.Addr().(*net.TCPAddr).Port-fleet.HTTPOffset)
 	boot, key, _ := ed25519.GenerateKey(nil)
 	status := g.status(2)
-	for slot := range status.Roster.Seats {
+	for slot := range status.Roster.Seats.All() {
 		status.Roster.Seats[slot].Voter.Process = roster.Process{Slot: slot, Boot: roster.BootKey(boot), Addr: addr}
 	}
 	var posts atomic.Int32

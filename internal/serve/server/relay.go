@@ -72,7 +72,7 @@ func relayText(state *tls.ConnectionState) []byte {
 func (s relays) IsSeated(proof string, state *tls.ConnectionState) bool {
 	_, _, r := s.voter.Leadership()
 	signature, _ := hex.DecodeString(proof)
-	return r != nil && slices.ContainsFunc(r.Seats[:], func(seat roster.Seat) bool {
+	return r != nil && slices.ContainsFunc(r.Seats.All(), func(seat roster.Seat) bool {
 		return seat.Voter.Exists() && !seat.Retired && !seat.Voter.IsAbsent() && ed25519.Verify(seat.Voter.Boot[:], relayText(state), signature)
 	})
 }

@@ -31,7 +31,7 @@ func (s *server) askWhereWitnessIs(w int) {
 	if r == nil {
 		return
 	}
-	other := r.Seats[(s.cfg.Slot+1+rand.N(fleet.Slots-1))%fleet.Slots].Voter.DirectAddr()
+	other := r.Seats[(s.cfg.Slot+1+rand.N(r.Slots()-1))%r.Slots()].Voter.DirectAddr()
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), sightingsTimeout)
 		defer cancel()

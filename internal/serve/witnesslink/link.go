@@ -38,7 +38,7 @@ const (
 	// maxFrame bounds the input that a link holds.
 	maxFrame = max(witness.MaxRequest, witness.MaxReply)
 	// maxMembers allows for a learner in every slot, and maxWhereabouts is more than so many take.
-	maxMembers, maxWhereabouts = 2 * roster.Slots, 16 << 10
+	maxMembers, maxWhereabouts = 2 * roster.MaxSlots, 16 << 10
 )
 
 // Whereabouts say where a witness's processes are. They are hints. A data voter fills in only Members.

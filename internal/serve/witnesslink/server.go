@@ -44,7 +44,7 @@ func (s *Server) Announce(self roster.Process, term uint64, r *roster.Roster) {
 	now := Whereabouts{Self: self, Members: s.announced.Members}
 	if r != nil {
 		s.members = s.members[:0]
-		for i := range r.Seats {
+		for i := range r.Seats.All() {
 			if seat := &r.Seats[i]; !seat.Retired {
 				s.members = append(s.members, seat.Voter.Process)
 			}
@@ -127,7 +127,7 @@ func (s *Server) receiveRequest(l *link, payload []byte) error {
 
 // quietOf returns the time since the last receipt on a group's open links, by slot, or on those of other voters.
 func (s *Server) quietOf(group int, elsewhere []time.Duration) []time.Duration {
-	quiet := slices.Repeat([]time.Duration{witness.Never}, roster.Slots)
+	quiet := slices.Repeat([]time.Duration{witness.Never}, roster.DataSlots)
 	copy(quiet, elsewhere)
 	for _, l := range s.links {
 		if l.who.Group == group && l.receiptAt != 0 {

@@ -102,7 +102,7 @@ func (d *decoder) quiet() time.Duration { return time.Duration(d.Int(int(Never))
 
 // Decode reads a reply from untrusted input. Its records' tails point into that.
 func (r *Reply) Decode(input []byte) error {
-	const slots = 5
+	const slots = 5 // of the data group that a record is about, whatever the witness has
 	d := &decoder{binfmt.NewReader(input)}
 	*r = Reply{
 		Number: d.Number(), Op: d.op(), ID: d.id(), Status: Status(d.Int(int(endOfStatuses) - 1)),

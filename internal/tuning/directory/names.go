@@ -23,7 +23,7 @@ const (
 // and certificates expect. But a name can lead to a copy of the leader, or to
 // where it ran before it moved. So every process checks the name of the leader
 // that it redirects to, and falls back on the bound address.
-type Names [roster.Slots]nameCheck
+type Names [roster.MaxSlots]nameCheck
 
 type nameCheck struct {
 	of       roster.Process
@@ -108,19 +108,19 @@ func (n *Names) Reach(p roster.Process) Reach {
 
 // Reaches holds what each follower last said of its leader. A leader cannot
 // check its own name, which its own machine may resolve differently from all others.
-type Reaches [roster.Slots]struct {
+type Reaches [roster.MaxSlots]struct {
 	Reach Reach
 	Until time.Duration
 }
 
 // Reach returns the second worst of the current reports, since one slot alone is not believed.
 func (rs *Reaches) Reach(now time.Duration) Reach {
-	var said [roster.Slots]Reach
+	var said [roster.MaxSlots]Reach
 	for slot, report := range rs {
 		if now < report.Until {
 			said[slot] = report.Reach
 		}
 	}
 	slices.Sort(said[:])
-	return said[roster.Slots-2]
+	return said[roster.MaxSlots-2]
 }

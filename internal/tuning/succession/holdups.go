@@ -12,7 +12,7 @@ import (
 
 // HoldUps counts one voter's pings to each slot that took longer than the quickest by Timing.Slow, by twice
 // that, and by four times. On a crowded machine all voters have short hold-ups, and only the longer ones tell.
-type HoldUps [lengths][roster.Slots]uint16
+type HoldUps [lengths]roster.BySlot[uint16]
 
 const (
 	lengths = 3
@@ -40,7 +40,7 @@ func (m *holdUpMeter) add(slot int, roundTrip, slow time.Duration) {
 }
 
 type holdUpTable struct {
-	of [roster.Slots]HoldUps
+	of [roster.MaxSlots]HoldUps
 	// yielded is how many voters have lately been found slow.
 	yielded int
 }
@@ -48,7 +48,7 @@ type holdUpTable struct {
 // count returns the hold-ups of a length on a slot's four links, and on the six among the others.
 // Its worst link counts for no more than its next, since the fault may be at the other end.
 func (t *holdUpTable) count(slot, length int) (own, others int) {
-	var links [roster.Slots]int
+	var links [roster.MaxSlots]int
 	for from := range t.of {
 		for to, n := range t.of[from][length] {
 			if from == slot || to == slot {
@@ -60,7 +60,7 @@ func (t *holdUpTable) count(slot, length int) (own, others int) {
 	}
 	slices.Sort(links[:])
 	for _, n := range links {
-		own += min(n, links[roster.Slots-2])
+		own += min(n, links[roster.MaxSlots-2])
 	}
 	return own, others
 }

@@ -14,7 +14,7 @@ type healthyGroup struct{ Group }
 func (healthyGroup) Seat(int) roster.Seat { return roster.Seat{} }
 
 func (healthyGroup) Healthy(bool) (voters []roster.Incarnation) {
-	for slot := range roster.Slots {
+	for slot := range roster.DataSlots {
 		voters = append(voters, roster.Incarnation{Slot: slot})
 	}
 	return voters
@@ -23,7 +23,7 @@ func (healthyGroup) Healthy(bool) (voters []roster.Incarnation) {
 // Slot 0 leads, alone in its site. Every round trip takes 10 ms, and only its own syncs take any time.
 func TestASlowLeaderLeavesHomeOnlyIfItsClientsWouldGain(t *testing.T) {
 	const ms = time.Millisecond
-	atHome := roster.Preference{AtHome: [roster.Slots]bool{true}}
+	atHome := roster.Preference{AtHome: [roster.MaxSlots]bool{true}}
 	for _, c := range []struct {
 		roster.Preference
 		sync   time.Duration
@@ -32,7 +32,7 @@ func TestASlowLeaderLeavesHomeOnlyIfItsClientsWouldGain(t *testing.T) {
 		{roster.Preference{}, 19 * ms, true},
 		{atHome, 19 * ms, false},
 		{atHome, 30 * ms, true},
-		{roster.Preference{Shunned: [roster.Slots]bool{false, true, true, true, true}}, 90 * ms, false},
+		{roster.Preference{Shunned: [roster.MaxSlots]bool{false, true, true, true, true}}, 90 * ms, false},
 	} {
 		clock := &timers.Clock{Timing: timers.Suspecting(140 * ms)}
 		pinger := &Pinger{Clock: clock}

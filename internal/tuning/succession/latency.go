@@ -9,13 +9,13 @@ import (
 
 // Latencies is what one voter has measured: its usual round trip to each other
 // slot, and in its own slot's place the usual time of its syncs. Zero means unmeasured.
-type Latencies [roster.Slots]time.Duration
+type Latencies = roster.BySlot[time.Duration]
 
 // longestSample is what a slot costs that does not answer, and mostSamples is more than one measurement has.
 const longestSample, mostSamples = 100 * time.Millisecond, 64
 
 // A latencyMeter keeps one voter's latest samples.
-type latencyMeter [roster.Slots]struct {
+type latencyMeter [roster.MaxSlots]struct {
 	samples []time.Duration
 	// waitingSince is when the oldest unanswered ping was sent, or 0.
 	waitingSince time.Duration
@@ -47,20 +47,21 @@ func (m *latencyMeter) Usual(now time.Duration) (usual Latencies) {
 	return usual
 }
 
-// A latencyTable holds what all five slots have measured.
+// A latencyTable holds what all slots have measured.
 type latencyTable struct {
-	usual   [roster.Slots]Latencies
+	shape   roster.Shape
+	usual   [roster.MaxSlots]Latencies
 	holdUps holdUpTable
 }
 
 // Cost estimates how long a round would take if a slot led: the time for its own
-// disk and for the quicker two of its followers. It is 0 if the slot has not reported.
+// disk and for the quickest followers that make a quorum with it. It is 0 if the slot has not reported.
 func (t *latencyTable) Cost(leader int) time.Duration {
 	if t.usual[leader] == (Latencies{}) {
 		return 0
 	}
 	var followers []time.Duration
-	for slot := range t.usual {
+	for slot := range t.shape.Slots() {
 		if slot != leader {
 			// A process that is short of CPU cannot time its own delays, but its peer can.
 			roundTrip := max(t.usual[leader][slot], t.usual[slot][leader])
@@ -71,7 +72,7 @@ func (t *latencyTable) Cost(leader int) time.Duration {
 		}
 	}
 	slices.Sort(followers)
-	return max(t.usual[leader][leader], followers[roster.Quorum-2])
+	return max(t.usual[leader][leader], followers[t.shape.Quorum()-2])
 }
 
 // SyncsTooSlowly reports whether a slot's syncs take longer than can be measured, so that its Cost may be far too low.

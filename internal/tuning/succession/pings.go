@@ -21,7 +21,7 @@ const pingsPerReport = 4
 
 // A Pinger measures how quickly each voter would lead. A leader that is slow
 // cannot tell by itself whether another would be faster, because followers never
-// speak to each other. So for a moment it has all five ping one another.
+// speak to each other. So for a moment it has all ping one another.
 type Pinger struct {
 	*timers.Clock
 	Slot int
@@ -34,7 +34,7 @@ type Pinger struct {
 	meter       latencyMeter
 	holdUps     holdUpMeter
 	table       latencyTable
-	avoided     [roster.Slots]struct {
+	avoided     [roster.MaxSlots]struct {
 		who   roster.Incarnation
 		until time.Duration
 	}
@@ -43,7 +43,7 @@ type Pinger struct {
 // runUntil begins a measurement, or prolongs the one under way.
 func (p *Pinger) runUntil(t time.Duration) {
 	if p.Now >= p.until {
-		p.meter, p.holdUps, p.table = latencyMeter{}, holdUpMeter{}, latencyTable{}
+		p.meter, p.holdUps, p.table = latencyMeter{}, holdUpMeter{}, latencyTable{shape: p.Shape}
 		p.next = max(p.next, p.Now)
 	}
 	p.until = t
@@ -86,7 +86,7 @@ func (p *Pinger) SetAlarm(a *timers.Alarm) {
 }
 
 func (p *Pinger) pingAll(ping *Ping) {
-	for slot := range roster.Slots {
+	for slot := range p.Shape.Slots() {
 		if slot != p.Slot {
 			p.meter.Sent(ping.Sent, slot)
 			p.Send(slot, ping)

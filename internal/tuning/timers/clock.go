@@ -3,11 +3,15 @@ package timers
 import (
 	"math/rand/v2"
 	"time"
+
+	"example.com/muster/internal/protocol/roster"
 )
 
 // A Clock is what all of one process's timers share.
 type Clock struct {
 	Timing Timing
+	// Shape is the group's, as far as it is known.
+	Shape roster.Shape
 	// Now is the time of the latest input.
 	Now  time.Duration
 	Disk Disk

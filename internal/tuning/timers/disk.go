@@ -79,7 +79,7 @@ func (d *Disk) backoff(base time.Duration, attempts, limit int) time.Duration {
 //
 // A figure belongs to a boot key, so that a copy's quick disk cannot shorten the wait for a slow original.
 // A process that makes a new key keeps its addresses, and its new figure then displaces the old one.
-type diskTimes [roster.Slots][]diskFigure
+type diskTimes [roster.MaxSlots][]diskFigure
 
 type diskFigure struct {
 	roster.Process

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"example.com/muster/internal/protocol/roster"
 )
 
 // An Election decides when a member campaigns. Raft decides who wins.
@@ -15,7 +13,7 @@ import (
 type Election struct {
 	*Outage
 	slot       int
-	preference *[roster.Slots]int
+	preference *[]int
 	startedAt  time.Duration
 	// Leader is the slot that Raft takes to be leading, or NoLeader.
 	Leader int
@@ -39,7 +37,7 @@ type Election struct {
 const NoLeader = -1
 
 // NewElection returns that of a new member.
-func (o *Outage) NewElection(slot int, preference *[roster.Slots]int) *Election {
+func (o *Outage) NewElection(slot int, preference *[]int) *Election {
 	e := &Election{Outage: o, slot: slot, preference: preference, startedAt: o.Now, Leader: NoLeader}
 	e.campaignAfter(0)
 	return e
@@ -99,7 +97,7 @@ func (e *Election) Leads() {
 func (e *Election) Heard(idle bool, turn int) {
 	e.leaderIdle = idle
 	e.Leads()
-	e.turn = min(turn, roster.Slots-1)
+	e.turn = min(turn, e.Shape.Slots()-1)
 	e.campaignAfter(e.timeout())
 }
 
@@ -123,7 +121,7 @@ func (e *Election) SteppedDown(outranked bool) {
 // Founded lets the preferred voter win an era's first election, since all five have just answered.
 // Any other would hand over to it, and both changes would be announced to the whole fleet.
 func (e *Election) Founded() {
-	if e.slot != e.preference[0] {
+	if e.slot != (*e.preference)[0] {
 		e.campaignAfter(e.Disk.slack())
 	}
 }
@@ -157,15 +155,18 @@ func (e *Election) Voted(slot int) {
 // than the turns, two members support each other, and would then split the vote. So only the preferred one goes on.
 func (e *Election) Yielded() bool { return e.yielded }
 
-func (e *Election) rank(slot int) int { return slices.Index(e.preference[:], slot) }
+func (e *Election) rank(slot int) int { return slices.Index(*e.preference, slot) }
 
 // timeToWin is how long a candidate may need to collect its votes, each of which waits for a sync.
 func (e *Election) timeToWin() time.Duration {
 	if e.hurries() {
 		return 2*e.Timing.Stagger + 2*e.Disk.Sync
 	}
-	return roster.Slots*e.Timing.Stagger + 2*e.Disk.Sync
+	return e.allTurns() + 2*e.Disk.Sync
 }
+
+// allTurns is the time in which every slot has had a turn to campaign.
+func (e *Election) allTurns() time.Duration { return time.Duration(e.Shape.Slots()) * e.Timing.Stagger }
 
 // hurries reports whether a busy leader has only just been lost.
 func (e *Election) hurries() bool { return e.turn > 0 && !e.Leaderless() }
@@ -184,7 +185,7 @@ func (e *Election) SeeTerm(term uint64, isCandidate func() bool) {
 	}
 	e.lastTerm, e.terms, e.askedAt = term, e.terms+1, 0
 	if e.terms > quickTerms {
-		wait := doubled(roster.Slots*e.Timing.Stagger, e.terms-quickTerms)
+		wait := doubled(e.allTurns(), e.terms-quickTerms)
 		e.campaignAt = max(e.campaignAt, e.Now+wait+e.jitter(wait))
 	}
 }
@@ -198,7 +199,7 @@ func (e *Election) Campaign(campaign func()) {
 		// The others may have longer timeouts, and ignore this member until those end. So it soon asks again.
 		e.campaignAt = e.Now + e.Timing.Stagger
 	} else {
-		retry := roster.Slots*e.Timing.Stagger<<min(e.campaigns/2, 3) + 2*e.Disk.Sync
+		retry := e.allTurns()<<min(e.campaigns/2, 3) + 2*e.Disk.Sync
 		e.campaignAt, e.campaigns = e.Now+retry+e.jitter(retry), e.campaigns+1
 		// However far it has backed off, it tries once more before a roll call would stop it.
 		last := e.leaderAt + e.Timing.Deadlock - e.Timing.Election + time.Duration(e.slot)*e.Timing.Stagger

@@ -80,12 +80,12 @@ type Handoffs struct {
 	*Clock
 	// Contested is set for a slot whose incumbent has spoken since it was claimed, so that it
 	// has had two live processes.
-	Contested [roster.Slots]bool
-	Learners  [roster.Slots]Learner
+	Contested [roster.MaxSlots]bool
+	Learners  [roster.MaxSlots]Learner
 
 	disks      diskTimes
-	nominees   [roster.Slots]nominee
-	namedUntil [roster.Slots]time.Duration
+	nominees   [roster.MaxSlots]nominee
+	namedUntil [roster.MaxSlots]time.Duration
 	resealedAt map[roster.BootKey]time.Duration // by claimant
 }
 

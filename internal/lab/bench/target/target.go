@@ -48,7 +48,7 @@ func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet,
 	}
 	for group := range min(config.Groups, seedGroups) {
 		homes := config.Peers(group)
-		f.options.Addrs = append(f.options.Addrs, homes[:]...)
+		f.options.Addrs = append(f.options.Addrs, homes...)
 	}
 	if f.options.TLS, f.options.Password, err = config.ClientCredentials(fleet.HostOf(f.options.Addrs[0])); err != nil {
 		return nil, err
