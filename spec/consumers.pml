@@ -1,4 +1,4 @@
-/* The consumers of one group, its two records, and recoveries from any earlier log or from none.
+/* The consumers of one group, its two records, and recoveries from any earlier log, from a trial's, or from none.
  *
  * A note may arrive late or never, and may lack the names, as when its sender has yet to learn that the witness keeps them.
  * witness.pml shows that a founding has all that either record has given a receipt for. */
@@ -49,13 +49,15 @@ inline recover() {
 	owed = owed | confirmed & ~now.present;
 	if
 #ifdef NEVER_NAMED
-	:: now.count < LATEST.count -> now.lost = UNKNOWN
+	:: true -> now.lost = UNKNOWN
 #else
-	:: now.count < LATEST.count ->
+#ifdef COUNT_TRUSTED
+	:: LATEST.names == UNKNOWN && now.count >= LATEST.count
+#endif
+	:: else ->
 		now.lost = (LATEST.names == UNKNOWN -> UNKNOWN : now.lost | LATEST.names & ~now.present);
 		names_were_missing = names_were_missing || LATEST.names == UNKNOWN
 #endif
-	:: else
 	fi;
 	owed = owed & ~now.present;
 	/* The leap takes the count past all that any disk has, and the new era notes before it answers. */
@@ -82,6 +84,8 @@ end:
 	:: d_step { accept(UNKNOWN) }
 
 	:: d_step { copy(now, disk) }
+	:: d_step { disk.count < now.count && !HAS(disk.present, k) ->
+		disk.count++; disk.present = disk.present | BIT(k); ever = ever | BIT(k); printf("consumer %d arrives in a trial\n", k) }
 	:: d_step { now.count < ARRIVALS -> copy(disk, now); recover(); printf("the group is recovered from an earlier log\n") }
 	:: d_step { now.count < ARRIVALS -> now.count = 0; now.present = 0; now.lost = 0; recover(); printf("it is recovered from none\n") }
 	od

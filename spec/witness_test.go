@@ -93,6 +93,7 @@ var witnessMutants = []mutant{
 	{"whatever fits the records loses nothing", check{"stale", "FITTING_IS_LOSSLESS"}, "no_unlisted_loss"},
 	{"a record keeps the names of an earlier count", check{"consumers", "OLD_NAMES_KEPT"}, "the_lost_are_told"},
 	{"the names leave out those who have yet to be told", check{"consumers", "UNTOLD_LEFT_OUT"}, "the_lost_are_told"},
+	{"a count stands in for the names", check{"consumers", "COUNT_TRUSTED"}, "the_lost_are_told"},
 	{"a founder ignores the names", check{"consumers", "NEVER_NAMED"}, "the_new_are_not"},
 
 	{"a founder does without its salvage", check{"salvage", "FOUNDED_WITHOUT_PIECES"}, "kept_or_given_up"},

@@ -43,7 +43,7 @@ The group must tell a consumer whose confirmed subscription was lost. So it can 
 | The backup is by an earlier release | As above: its manifest is the same whichever formation it is of |
 | The group or a witness is below level 7 | The record has only the count, and a new consumer in its place gives the same count |
 
-Two more cases are not forced, and so are [known issues](../../docs/known-issues.md#other-bugs-that-have-no-test-yet).
+Two more cases are not forced. So they are [known issues](../../docs/known-issues.md#other-bugs-that-have-no-test-yet): a needless listing, which [the contract](#a-count-is-no-proof) allows.
 
 | case | what would close it |
 |---|---|
@@ -55,6 +55,23 @@ Every failover would then wait for one more round trip to a witness, and a recor
 
 **Second reader** (a model). The proof holds for the four cases of the first table. The limit also had the other two, and gave the last only for a new era, though every new leader must be invited. Both have moved.
 I found one consumer that was lost and not told. The names were used only if the log counted fewer arrivals than the records, and a trial's disks can count as many of their own. They are now always used (`TestALogFromATrialWithAsManyArrivalsHidesNoLostConsumer`).
-That tells a name once if it unsubscribed after the group's last arrival, and returns after a loss. Below level 7 there are no names, and such a trial still hides the consumer.
+That tells a name once if it unsubscribed after the group's last arrival, and returns after a loss. Below level 7 there are no names, and such a trial still hid the consumer, until the change below.
 
 **Test.** `TestARecoverTellsJustTheConsumersThatItHasLost`, `TestARestoreInPlaceTellsJustTheConsumersThatItHasLost`, `TestAWitnessOfTheLastReleaseIsSentNoConsumers`, and on real processes `TestARestoreOverEmptyDisksTellsJustTheConsumerThatItHasLost`. The model is `spec/consumers.pml`.
+
+## A count is no proof
+
+**Problem.** Without names, a founder spared new consumers if its log counted as many arrivals as the records. A trial's log can. So can a deposed leader's, with no trial: it logs a subscription that is never confirmed, while its successor confirms another.
+That needed only records without names, so level 7 had it too, in the two cases above.
+
+**Fix.** A founding that loses writes and finds no names tells every later consumer. It sets the flag that level 6 already has, so no format changes, and a rollback stays possible.
+
+**Not chosen.** The count could be trusted where the log and every record end in one leader's term. That is a second rule, for a state that ends with `upgrade --finish`. And at level 6 a parcel brings lost names without raising the count, so it would still have a hole.
+
+**Cost.** After a lossy `recover` below level 7, each new consumer lists its prefix once, even if no subscription was lost. `edbca18c` spared it then. Its Go consumers need a `Missed` after such a `recover` in any case.
+
+**The contract.** A `missed` after a loss has only ever promised "if", and `edbca18c` gave it to every new consumer after any restore. The manual now says "may have missed", and [the limit](../../docs/limits.md#a-new-consumer-after-the-names-are-lost) says when.
+Its proof shows that a founder with no names must tell everyone. It does not show that the names had to be missing in the two cases above, nor that the count could never be trusted.
+We first moved those two cases to the limits. A second reader (a model) refused that, since a fix could narrow them, and accepted the case of level 6.
+
+**Test.** `TestADeposedLeadersLogHidesNoLostConsumerBeforeAnUpgradeIsFinished`, and `TestALogFromATrialWithAsManyArrivalsHidesNoLostConsumer` at both levels. The model has trials, and fails with `COUNT_TRUSTED`.

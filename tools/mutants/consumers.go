@@ -11,6 +11,9 @@ var consumerMutants = []mutant{
 	{"consumers: those that have yet to be told are not noted", "TestARecoverTellsJustTheConsumersThatItHasLost", []edit{
 		{"store/session/lostconsumers.go", "l = l.with(false, s.consumersMarks())", "l = lostConsumers{}.with(false, s.consumersMarks())"},
 	}},
+	{"consumers: a count stands in for the names", "TestADeposedLeadersLogHidesNoLostConsumerBeforeAnUpgradeIsFinished", []edit{
+		{"store/session/lostconsumers.go", "|| !known ||", "|| !known && own < witnessed ||"},
+	}},
 	{"consumers: a witness is sent names uninvited", "TestAWitnessOfTheLastReleaseIsSentNoConsumers", []edit{
 		{"protocol/voter/notes.go", "c.keepsConsumers && (has", "(has"},
 	}},

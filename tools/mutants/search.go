@@ -29,6 +29,9 @@ var searchMutants = []mutant{
 		{"store/session/put.go", "case len(e.owner) > 0:", "case false:"},
 	}},
 	{"lookups: a plain tag is left out unasked", "serve/frontend.TestALookupListsAPlainTagOrSaysThatItCannot", []edit{
-		{"store/session/lookup.go", "len(op.Labels) > 0 && s.level >= WholeLookupsLevel", "false"},
+		{"store/session/lookup.go", "len(op.Labels) > 0", "false"},
+	}},
+	{"lookups: the proxy trusts an older voter's list", "serve/proxy.TestALookupFindsAPlainTagThatAnOlderVoterLeavesOut", []edit{
+		{"serve/proxy/find.go", "err == nil || bytes.HasPrefix(", "bytes.HasPrefix("},
 	}},
 }

@@ -82,6 +82,27 @@ func TestARestoreOfAnotherFormationsBackupTellsEveryNewConsumer(t *testing.T) {
 	})
 }
 
+// The records have no names, and the log counts as many arrivals as they do.
+func TestADeposedLeadersLogHidesNoLostConsumerBeforeAnUpgradeIsFinished(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		w.Level, w.WitnessesLevel = session.ConsumersLevel-1, session.ConsumersLevel-1
+		f := NewFleet(w, 1, 1)
+		f.FormAll()
+		f.Run(second)
+		deposed := f.Leader()
+		w.Isolate(deposed)
+		ask(w, deposed, session.Op{Kind: session.Subscribe, Flags: session.Selective, Key: []byte("unconfirmed"), Delta: int64(session.Fired)})
+		var disks [roster.DataSlots]*Directory
+		disks[deposed.Slot] = deposed.Dir.Copy()
+		f.Await("another leads", func() bool { return f.Leader() != nil && f.Leader() != deposed })
+		isTold(f.World, "lost")
+		pastTails(f.World)
+		f.Disaster(f.World, disks)
+		f.Require("the lost consumer is told", isTold(f.World, "lost"))
+		f.Require("the level is as it was", f.Leader().voter.Sessions().Level() < session.ConsumersLevel)
+	})
+}
+
 func TestAWitnessOfTheLastReleaseIsSentNoConsumers(t *testing.T) {
 	trialScenario(t, func(w *World) {
 		w.WitnessesLevel = session.ConsumersLevel - 1

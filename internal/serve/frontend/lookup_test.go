@@ -36,7 +36,6 @@ func TestALookupLastsAsLongAsItsValue(t *testing.T) {
 
 func TestSearchesShowOnlyAUsersOwnSessions(t *testing.T) {
 	f := newTenancy(t, true)
-	f.backend.store.RaiseLevel(session.WholeLookupsLevel)
 	root, smf := f.logIn("default"), f.logIn("smf")
 	for _, key := range []string{"a:{1}", "z:{1}"} {
 		f.expect(root, "SESSION.PUT "+key+" v LOOKUP a:supi 7 "+f.expect(root, "LOOKUP.RESERVE 7 a:supi "+key, `^"`), `^\[`)
@@ -72,7 +71,7 @@ func TestALookupListsAPlainTagOrSaysThatItCannot(t *testing.T) {
 	for groups, want := range map[int]string{1: `^\["\{b\}1",? "\{b\}2"\]$`, 2: `^-ERR COMMON`} {
 		f := &tenancy{T: t}
 		f.service, f.backend = newService(groups, Config{})
-		f.backend.store.RaiseLevel(session.WholeLookupsLevel)
+		f.backend.store.RaiseLevel(session.SearchLevel) // the first with lookups: no upgrade need be finished
 		w := dial(f.service)
 		f.expect(w, "SESSION.CREATE {b}1 smf v TAG imsi b", `^\[`)
 		f.expect(w, "SESSION.CREATE {b}2 smf v LOOKUP imsi b RESERVE", `^\[`)

@@ -113,7 +113,7 @@ func TestProgramsThatHaveHungUpOnOneKeyLeaveTogether(t *testing.T) {
 func TestAReadOfOneHashSlotWaitsOnlyForItsOwnOrphans(t *testing.T) {
 	for _, c := range []struct{ write, read, call, reply string }{
 		{"SET up v", "SESSION.DESCRIBE up", "SESSION.DESCRIBE up", "$-1"},
-		{"LOOKUP.RESERVE value tag up", "LOOKUP.KEYS value tag", "LOOKUP.KEYS value tag PREFIX ", "*0"},
+		{"LOOKUP.RESERVE value tag up", "LOOKUP.KEYS value tag ONLY", "LOOKUP.KEYS value tag PREFIX  ONLY", "*0"},
 		{"SET {up}1 v", "SESSION.FIND x 0 PREFIX {up}", "SESSION.FIND {up} 0 PREFIX {up}", "*2 $1 0 *0"},
 		{"SET {up}1 v", "SESSION.COUNT x 0 PREFIX {up}", "SESSION.COUNT {up} 0 PREFIX {up}", "*2 $1 0 :1"},
 	} {

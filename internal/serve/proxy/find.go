@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/filter"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -76,7 +77,8 @@ func (c *conn) findInHashSlot(cursor uint64, q query) ([]byte, error) {
 	return page.withCursor(next), err
 }
 
-// lookupKeys searches every group if the value's own cannot tell who has it.
+// lookupKeys searches every group unless it is given ONLY. The value's group then just checks the arguments and the user's
+// rights: in an upgrade its list may be an older voter's, which leaves out plain tags and does not say so.
 func (c *conn) lookupKeys(args [][]byte) []byte {
 	value, name, prefix, rest := args[0], args[1], []byte(nil), args[2:]
 	if len(rest) >= 2 && is(rest[0], "PREFIX") {
@@ -87,16 +89,17 @@ func (c *conn) lookupKeys(args [][]byte) []byte {
 	}
 	c.awaitTurnOf(value)
 	reply, err := c.fetch(c.server.cfg.Fleet.Read, append([][]byte{[]byte("LOOKUP.KEYS"), value, name, []byte("PREFIX"), c.inDatabase(prefix)}, rest...))
-	if common, _ := errors.AsType[refusal](err); len(rest) == 0 && bytes.HasPrefix(common, []byte("-ERR COMMON ")) {
-		return c.keysWithTag(name, value, prefix, common)
+	if refused, _ := errors.AsType[refusal](err); len(rest) == 0 && (err == nil || bytes.HasPrefix(refused, []byte("-ERR COMMON "))) {
+		return c.keysWithTag(name, value, prefix)
 	} else if err != nil {
 		return c.failedListing(err)
 	}
 	return c.conclude(array(withoutPrefix(elements(reply), c.server.cfg.Databases[c.database])...), nil)
 }
 
-// keysWithTag returns tooMany if there are more than a lookup lists.
-func (c *conn) keysWithTag(name, value, prefix, tooMany []byte) []byte {
+// keysWithTag fails if there are more than a lookup lists.
+func (c *conn) keysWithTag(name, value, prefix []byte) []byte {
+	tooMany := failure(string(resp.CommonValue))
 	q := c.search("SESSION.FIND", [][]byte{[]byte("PREFIX"), prefix, []byte("WHERE"), []byte("EQ"), name, value})
 	reply := c.walk(q, true, func(all []found) []byte {
 		var keys [][]byte

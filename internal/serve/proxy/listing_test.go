@@ -187,3 +187,15 @@ func TestAnEndBehindAWideTagIsBelievedOnlyIfTheGroupHasThatTag(t *testing.T) {
 		})
 	}
 }
+
+func TestALookupFindsAPlainTagThatAnOlderVoterLeavesOut(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		s.setAnchors("a", "b")
+		p := s.connect()
+		p.send("LOOKUP.KEYS 7 supi")
+		s.answer("LOOKUP.KEYS 7 supi PREFIX ", "*1 $6 lookup")
+		s.answer("SESSION.FIND a 0 PREFIX  WHERE EQ supi 7", "*2 $1 0 *1 *1 $6 lookup")
+		s.answer("SESSION.FIND b 0 PREFIX  WHERE EQ supi 7", "*2 $1 0 *1 *1 $5 plain")
+		p.expect("*2 $6 lookup $5 plain")
+	})
+}

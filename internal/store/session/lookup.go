@@ -29,8 +29,6 @@ import (
 const Lookup Kind = 75
 
 const (
-	// WholeLookupsLevel is the feature level from which a Lookup heeds its Labels.
-	WholeLookupsLevel = SeventhLevel
 	// MaxLookupKeys is the number of sessions beyond which it is cheaper to ask every group.
 	MaxLookupKeys = 64
 	// MaxLookupName leaves room in an alias for the rest.
@@ -77,7 +75,7 @@ func (s *Store) lookupWhole(op *Op, res *Result) Status {
 }
 
 func (s *Store) lookup(op *Op, res *Result) Status {
-	if len(op.Labels) > 0 && s.level >= WholeLookupsLevel {
+	if len(op.Labels) > 0 {
 		return s.lookupWhole(op, res)
 	}
 	t, wanted, seen := &s.reservations, postingOfPrefix(op.Key), 0

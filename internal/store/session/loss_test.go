@@ -161,7 +161,7 @@ func TestANewConsumerIsToldOfNoLossIfTheLogHadEverySubscription(t *testing.T) {
 		"records that are not whole": {missed: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			latest := storeThatNotesLosses()
+			latest := storeThatNamesConsumers()
 			subscribeToBoth(latest, "old")
 			s := reload(t, latest)
 			if c.lacksOne {
@@ -231,13 +231,18 @@ func TestANewConsumerIsNotToldOfTheLossOfAnothersSubscription(t *testing.T) {
 }
 
 func TestALogFromATrialWithAsManyArrivalsHidesNoLostConsumer(t *testing.T) {
-	served, trial := storeThatNamesConsumers(), storeThatNamesConsumers()
-	subscribeToBoth(served, "lost")
-	subscribeToBoth(trial, "tried")
-	trial.AccountForConsumers(trial.LossCeiling(), served.LossCeiling(), served.KnownConsumers(), true, true)
-	for _, name := range []string{"new", "lost"} {
-		subscribeToBoth(trial, name)
-		expectMissed(t, trial, name, int64(bit(name == "lost")))
+	for level, store := range map[int]func() *Store{LossesLevel: storeThatNotesLosses, ConsumersLevel: storeThatNamesConsumers} {
+		served, trial := store(), store()
+		subscribeToBoth(served, "lost")
+		subscribeToBoth(trial, "tried")
+		trial.AccountForConsumers(trial.LossCeiling(), served.LossCeiling(), served.KnownConsumers(), true, true)
+		if trial = reload(t, trial); trial.Level() != level {
+			t.Errorf("the level has gone from %d to %d", level, trial.Level())
+		}
+		for _, name := range []string{"new", "lost"} {
+			subscribeToBoth(trial, name)
+			expectMissed(t, trial, name, int64(bit(name == "lost" || level < ConsumersLevel)))
+		}
 	}
 }
 

@@ -129,10 +129,10 @@ func (s *Store) AccountForConsumers(own, witnessed uint64, consumers string, los
 	own, witnessed = own>>arrivalsShift, witnessed>>arrivalsShift
 	switch marks, known := s.lacks(consumers); {
 	case !losesWrites:
-	case !whole || witnessed >= maxArrivals:
+	case !whole || !known || witnessed >= maxArrivals: // no count will do: a trial's log, or a deposed leader's, may have as many other arrivals
 		*l = l.with(true, nil)
-	default: // a log from a trial may count as many arrivals, and lack these all the same
-		*l = l.with(!known && (own == 0 || own < witnessed), marks)
+	default:
+		*l = l.with(false, marks)
 	}
 	if losesWrites || own < witnessed {
 		l.arrivals = max(l.arrivals, witnessed) + arrivalsLeap

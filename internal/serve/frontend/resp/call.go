@@ -60,7 +60,7 @@ func (c *Call) date() time.Time {
 
 // Clone returns a new call with a copy of the arguments that are left.
 func (c *Call) Clone() *Call {
-	clone := &Call{tickets: c.tickets, wall: c.wall, Once: bytes.Clone(c.Once)}
+	clone := &Call{tickets: c.tickets, wall: c.wall, alone: c.alone, Once: bytes.Clone(c.Once)}
 	for _, word := range c.Args {
 		clone.Args = append(clone.Args, bytes.Clone(word))
 	}
