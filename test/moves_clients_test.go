@@ -29,6 +29,7 @@ func redisCLI(t *testing.T, addrs []string) stockClient {
 }
 
 // A counter goes up by one with every call, while its hash slot goes back and forth.
+// Each return closes a connection, perhaps after a refusal. Only rueidis may notice, and those calls must not have counted.
 func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 	for name, connect := range map[string]connector{
 		"go-redis": goRedis(3), "rueidis": newRueidis, "redis-cli": redisCLI, "redis-py": redisPy, "ioredis": ioredis,
@@ -37,7 +38,7 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 			g := newTwoGroups(t)
 			homes := g.Config.Peers(0)
 			client := connect(t, homes)
-			var calls atomic.Int64
+			var calls, closings, refusals atomic.Int64
 			ctx, stop := context.WithCancel(t.Context())
 			ended := make(chan struct{})
 			defer func() { stop(); <-ended }()
@@ -52,6 +53,8 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 						inDoubt++
 					case strings.Contains(fmt.Sprint(reply, err), "TRYAGAIN moving") && time.Since(began) >= time.Second:
 						// The documented answer once a move has taken a second. It must not have counted.
+					case name == "rueidis" && wasClosed(err) && closings.Add(-1) >= 0:
+					case name == "rueidis" && wasSpent(err) && refusals.Add(-1) >= 0:
 					case err != nil || n <= last || n > last+1+inDoubt:
 						t.Errorf("after %d, the counter is %q: %v", last, reply, err)
 						stop()
@@ -60,7 +63,7 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 					}
 				}
 			}()
-			for range 6 {
+			for move := range 6 {
 				enough := calls.Load() + 3
 				g.Await("the client has made some calls", func() error {
 					if calls.Load() < enough && !t.Failed() {
@@ -68,6 +71,8 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 					}
 					return nil
 				})
+				closings.Store(int64(min(move, 1)))
+				refusals.Store(int64(min(move, 1)))
 				g.finish(g.order("ue"))
 			}
 		})

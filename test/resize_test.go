@@ -22,10 +22,17 @@ func returnsToLead(processes []*rig.Process) (n int) {
 	return n
 }
 
+func wasClosed(err error) bool {
+	text := fmt.Sprint(err)
+	return text == "EOF" || strings.HasSuffix(text, "connection reset by peer")
+}
+
+func wasSpent(err error) bool { return strings.Contains(fmt.Sprint(err), "has since come here") }
+
 // INCR has no ID, so an error, a lost write or a doubled one shows in the count.
 //
-// A resize ends no connection, but elections on a starved machine can: a voter that leads again
-// closes those that it redirected meanwhile. Only then is a command repeated, and its count must still be right.
+// A voter closes the connections that it has redirected if it leads again, as on a starved machine, or if their
+// hash slot comes back. Only rueidis may notice the second. Only then is a command repeated, and its count must still be right.
 func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 	for name, connect := range map[string]connector{
 		"go-redis": goRedis(3), "rueidis": newRueidis, "redis-py": redisPy, "ioredis": ioredis,
@@ -39,12 +46,15 @@ func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 			var rounds atomic.Int64
 			var over atomic.Bool
 			var load sync.WaitGroup
-			closed := 0
+			closed, refused, comebacks := 0, 0, 0
+			if name == "rueidis" {
+				comebacks = 3 + 1 // the groups that gain hash slots in the two shrinks
+			}
 			defer func() {
 				over.Store(true)
 				load.Wait()
-				if returns := returnsToLead(slices.Concat(voters...)); closed > returns {
-					t.Errorf("%d connections were closed, but a former leader was elected only %d times", closed, returns)
+				if returns := returnsToLead(slices.Concat(voters...)); closed > returns+comebacks || refused > comebacks {
+					t.Errorf("%d connections were closed and %d refused, but a former leader was elected only %d times", closed, refused, returns)
 				}
 			}()
 			load.Go(func() {
@@ -52,7 +62,11 @@ func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 					for i := range 24 {
 						key, want := fmt.Sprint("ue:", i), fmt.Sprint(rounds.Load()+1)
 						got, err := client(t.Context(), "INCR", key)
-						if text := fmt.Sprint(err); text == "EOF" || strings.HasSuffix(text, "connection reset by peer") {
+						if wasSpent(err) {
+							refused++
+							got, err = client(t.Context(), "INCR", key)
+						}
+						if wasClosed(err) {
 							closed++
 							got, err = client(t.Context(), "INCR", key)
 						}

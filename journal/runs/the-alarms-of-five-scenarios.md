@@ -12,21 +12,19 @@ The outside check ran with seed 1 on very crowded cores, with feature level 7 un
 
 ## A pipeline out of order
 
-**Proved, and open.** A resize was moving hash slot 10351 from group 1 to group 2. The checker had no route for it, and sent twelve commands on one list to group 2's leader, in pieces:
+**Proved, and [since mended](../bugs/a-pipeline-lost-its-order-when-its-hash-slot-arrived.md).** A resize was moving hash slot 10351 from group 1 to group 2. The checker had no route for it, and sent twelve commands on one list to group 2's leader, in pieces:
 
 | command | sent at, s | reply |
 |---|---|---|
 | 1 to 8 | 176.728 to 176.813 | `MOVED` to group 1's leader, which last served the key at 176.71 |
 | 9 to 12, all pushes | 176.843 to 176.858 | lengths 79 to 82 |
 
-A voter remembers a connection that it has refused as a follower, but not one that it has sent to another group. So it serves that connection once the hash slot arrives. No write was lost or doubled, and `UNKNOWN` for an overwritten write had no part in it. `TestOpenBugAPipelineLosesItsOrderWhenItsHashSlotArrives` shows it with two writes. The evidence's page on moves did say that a redirected pipeline may lose its order, but the reference did not. Inferred: a client that follows a map or a redirect goes to a target only after the install, so it takes a client with no map, or with one from before an earlier move away.
+A voter remembers a connection that it has refused as a follower, but not one that it has sent to another group. So it serves that connection once the hash slot arrives. No write was lost or doubled, and `UNKNOWN` for an overwritten write had no part in it. A test showed it with two writes. The evidence's page on moves did say that a redirected pipeline may lose its order, but the reference did not. Inferred: a client that follows a map or a redirect goes to a target only after the install, so it takes a client with no map, or with one from before an earlier move away.
 
-It is not mended, since each mend that was considered has a cost that could not be tried out in the time left. None was built.
+It was not mended then, since each mend that was considered has a cost that could not be tried out in the time left. None was built.
 
 - Close a connection that was redirected for a hash slot when that arrives. This is whole, and is the rule for leaders. But a voter cannot tell a paused pipeline from a client that has read its redirect, so every move back, as in a shrink after a grow, would end stock clients' connections. `TestStockClientsSeeOnlyRedirectsDuringMoves` and `TestStockClientsSeeOnlyRedirectsInAResize` forbid that.
 - Close it only after two redirects for the hash slot, or only if it was redirected while a parcel was arriving. Either would spare most clients, and leaves a gap.
-
-The check stays as it is, so a scenario with moves can raise this alarm again.
 
 ## `hosts-back`
 

@@ -7,6 +7,12 @@ var clientMutants = []mutant{
 	{"a relayed read overtakes a write that awaits the voter", "serve/frontend.TestAFollowerRelaysTheReadsThatCannotFollowARedirect", []edit{
 		{"serve/frontend/relay.go", "return b.request.Len() > 0", "return false"},
 	}},
+	{"a connection is served a hash slot for which it was redirected", "serve/frontend.TestAPipelineKeepsItsOrderWhenItsHashSlotArrives", []edit{
+		{"serve/frontend/redirected.go", "o.redirected.add(hashSlot)", ""},
+	}},
+	{"a command that overtook one of its hash slot succeeds", "serve/frontend.TestNoCommandSucceedsThatWasWithTheVoterAsItsHashSlotCameBack", []edit{
+		{"serve/frontend/burst.go", "if b.overtook(a, res) {", "if false {"},
+	}},
 	{"anyone may relay", "serve/frontend.TestOnlyASeatedVoterRelaysAndOnlyForAClient", []edit{
 		{"serve/frontend/relay.go", "!s.cfg.Relays.IsSeated(proof, c.tlsState())", `proof == ""`},
 	}},

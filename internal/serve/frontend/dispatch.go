@@ -77,8 +77,8 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if call.Failure != "" {
 		return answered
 	}
-	if s.isElsewhere(hashSlot) {
-		c.redirect(c.reply(), hashSlot)
+	if c.mustRedirect(hashSlot) {
+		c.turnAway(hashSlot, call.Op.Kind.Writes() && call.Op.Kind != session.Watch && !cmd.Kind.Anchored())
 		return answered
 	}
 	c.weighAnchor(cmd, call, hashSlot)

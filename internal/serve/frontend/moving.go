@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/serve/frontend/resp"
-	"example.com/muster/internal/store/keyspace"
 )
 
 // A command that the group refuses because its hash slot is moving has not been applied,
@@ -38,20 +37,21 @@ type gap struct {
 // moveWaits has the bursts that the voter has finished, and that have gaps.
 type moveWaits struct {
 	bursts []*burst
-	// These are as they were when the bursts were last looked at.
-	version   uint64
-	ownership *keyspace.Ownership
-	due       time.Duration // when to look again even if both are the same
+	seen   placement     // when the bursts were last looked at
+	due    time.Duration // when to look again even if that is the same
 }
 
 // notServed replies to a command that the group has refused for its hash slot, or leaves a gap.
 func (b *burst) notServed(a *pending, e resp.Encoder) {
-	s, hashSlot := b.conn.service, int(a.hashSlot)
-	b.conn.order.writeWasMoved = b.conn.order.writeWasMoved || a.writes
+	s, o, hashSlot := b.conn.service, &b.conn.order, int(a.hashSlot)
+	b.conn.noteRedirect(hashSlot, a.writes)
+	if !o.unordered {
+		o.notServed.add(hashSlot)
+	}
 	switch {
 	case a.watched():
 		e.NullArray()
-	case b.conn.order.unordered || s.isElsewhere(hashSlot):
+	case o.unordered || s.isElsewhere(hashSlot):
 		b.conn.redirect(e, hashSlot)
 	default:
 		b.gaps = append(b.gaps, gap{len(b.out), hashSlot})
@@ -73,13 +73,13 @@ func (s *Service) AnswerMoveWaits(now, wake time.Duration) time.Duration {
 	if len(ws.bursts) == 0 {
 		return wake
 	}
-	version, ownership := s.cfg.Routes().Version, s.cfg.Backend.Sessions().Ownership()
-	if version == ws.version && ownership == ws.ownership && now < ws.due {
+	p := s.placement()
+	if p == ws.seen && now < ws.due {
 		return min(wake, ws.due)
 	}
-	ws.version, ws.ownership, ws.due = version, ownership, now+maxMoveWait
+	ws.seen, ws.due = p, now+maxMoveWait
 	stillMoving := func(g gap) bool {
-		return !s.isElsewhere(g.hashSlot) && (ownership == nil || !ownership.Serves(g.hashSlot))
+		return !s.isElsewhere(g.hashSlot) && (p.ownership == nil || !p.ownership.Serves(g.hashSlot))
 	}
 	ws.bursts = slices.DeleteFunc(ws.bursts, func(b *burst) bool {
 		if until := b.submitted + maxMoveWait; now < until && !b.conn.closed && slices.ContainsFunc(b.gaps, stillMoving) {

@@ -6,7 +6,6 @@ import (
 
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/keyspace"
 )
 
 func TestOpenBugAVotersKeysBlockTheNewAliasesOfItsGroup(t *testing.T) {
@@ -34,15 +33,4 @@ func TestOpenBugALeaderThatNoOtherGroupAnswersCannotTellACutFromAnOutage(t *test
 	w.arrive(frame("GET", "k"))
 	b.finish(0, &voter.Refusal{Kind: voter.Down})
 	openbug.Shows(t, !strings.Contains(string(w.out), "MOVED"), "phpredis is not redirected, though there may be a successor")
-}
-
-func TestOpenBugAPipelineLosesItsOrderWhenItsHashSlotArrives(t *testing.T) {
-	s, b := newService(2, Config{})
-	w, hashSlot := dial(s), keyspace.HashSlot([]byte("a"))
-	w.send(frame("SET", "a", "first"))
-	b.routes.Keyspace = b.routes.Keyspace.With(keyspace.Range{First: hashSlot, Last: hashSlot, Group: 0, Epoch: 1})
-	w.send(frame("SET", "a", "second"))
-	w.serve(b)
-	got := show(w.read())
-	openbug.Shows(t, len(got) == 2 && strings.HasPrefix(got[0], "-MOVED") && got[1] == "+OK", "two pipelined writes get %q", got)
 }

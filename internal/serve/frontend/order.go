@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"slices"
+	"time"
 
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
@@ -22,8 +23,13 @@ import (
 // order is what a connection keeps about the order of its commands.
 type order struct {
 	unordered bool
-	// ackWaits says that an acknowledgement waits for earlier writes, and writeWasMoved that one was refused for a move.
+	// ackWaits says that an acknowledgement waits for earlier writes, and writeWasMoved that one was refused for its hash slot.
 	ackWaits, writeWasMoved bool
+	// redirected has the hash slots that it has been refused, and notServed those that the group itself refused. See redirected.go.
+	redirected, notServed hashSlotSet
+	// spent means that it has asked for one of them that has since arrived.
+	spent     bool
+	busyUntil time.Duration
 }
 
 // A move refuses only the commands of its hash slots, as they are applied. But an acknowledgement must not overtake
@@ -67,7 +73,7 @@ func (c *Conn) refuseAfter(b *burst) {
 }
 
 func (c *Conn) allowReordering() {
-	c.order.unordered = true
+	c.order.unordered, c.order.redirected, c.order.notServed = true, nil, nil
 	delete(c.service.refused, c)
 }
 

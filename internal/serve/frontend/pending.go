@@ -21,6 +21,7 @@ type pending struct {
 	heavy         bool // it is too heavy to be performed
 	queued        bool // it is part of a transaction
 	unordered     bool // its connection has sent CLIENT UNORDERED
+	afterRedirect bool // its connection had been refused its hash slot when it was read
 	readsFirst    bool // its ops are a read of a key, and then a write to it
 }
 

@@ -31,6 +31,16 @@ func (s *Service) isElsewhere(hashSlot int) bool {
 	return isOther
 }
 
+// turnAway answers a command for which mustRedirect holds.
+func (c *Conn) turnAway(hashSlot int, writes bool) {
+	if c.order.spent && !c.service.isElsewhere(hashSlot) {
+		c.reply().Fail(hasArrived)
+		return
+	}
+	c.noteRedirect(hashSlot, writes)
+	c.redirect(c.reply(), hashSlot)
+}
+
 // redirect sends a client to the leader of a hash slot's group, or asks it to wait if that is this one.
 // An unordered connection carries many callers' commands to one group, so it must be able to tell
 // this redirect from a change of leader. It is given the group's number too.

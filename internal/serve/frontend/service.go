@@ -141,18 +141,20 @@ type Stats struct {
 
 // Service holds what the connections of one voter share.
 type Service struct {
-	cfg         Config
-	commands    map[string]*command
-	spellings   map[string]*command // see usualSpellings
-	topology    topology
-	mapTrust    mapTrust
-	leaderWaits leaderWaits
-	moveWaits   moveWaits
-	feedWaits   []*feedWait
-	era         history.Position // any of the era that the voter was last in
-	codec       *resp.Codec
-	stats       Stats
-	shed        uint64 // TRYAGAINs not yet in stats
+	cfg           Config
+	commands      map[string]*command
+	spellings     map[string]*command // see usualSpellings
+	topology      topology
+	mapTrust      mapTrust
+	leaderWaits   leaderWaits
+	moveWaits     moveWaits
+	lastPlacement placement // redirected.go
+	spent         []*Conn   // redirected.go
+	feedWaits     []*feedWait
+	era           history.Position // any of the era that the voter was last in
+	codec         *resp.Codec
+	stats         Stats
+	shed          uint64 // TRYAGAINs not yet in stats
 
 	// users is what Config.Users last returned. Unless usersChanged, every connection has its limits from there.
 	users        *users.Table
@@ -250,6 +252,7 @@ func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
 	}
 	s.followLeader(now)
 	s.endRefused()
+	s.endRedirected()
 	s.endAfterAbsence()
 	wake = s.payOwedErrors(now, s.reviewMap(now, s.endOutlived(now, wake)))
 	return s.wakeForWaiting(now, s.limitUnauthenticated(now, s.wakeConsumers(now, wake)))

@@ -112,7 +112,7 @@ func (c *Conn) enqueue(cmd *command, call *resp.Call) {
 		t.abort(earlierError)
 		return
 	case c.service.isElsewhere(hashSlot) && c.redirectsQueued():
-		c.redirect(c.reply(), hashSlot)
+		c.turnAway(hashSlot, true)
 		t.abort(earlierError)
 		return
 	case own.Failure != "":
@@ -187,7 +187,7 @@ func (c *Conn) exec(cmd *command, call *resp.Call) outcome {
 		call.Fail("EXECABORT the transaction was discarded, because an earlier WATCH on this connection was refused")
 	case c.watches.missing > 0:
 		c.reply().NullArray()
-	case c.service.isElsewhere(t.hashSlot):
+	case c.mustRedirect(t.hashSlot):
 		c.redirectTransaction(call)
 	default:
 		result = c.submitTransaction(cmd, call)
@@ -198,12 +198,12 @@ func (c *Conn) exec(cmd *command, call *resp.Call) outcome {
 	return result
 }
 
-// redirectTransaction answers an EXEC whose keys are another group's. After a redirect, a client would resend it without its WATCH.
+// redirectTransaction answers an EXEC that must be redirected. After a redirect, a client would resend it without its WATCH.
 func (c *Conn) redirectTransaction(call *resp.Call) {
 	switch {
 	case len(c.watches.versions) == 0:
-		c.redirect(c.reply(), c.transaction.hashSlot)
-	case c.watches.anyHasLeft(c.service):
+		c.turnAway(c.transaction.hashSlot, true)
+	case c.order.spent || c.watches.anyHasLeft(c.service):
 		c.reply().NullArray()
 	default: // starting over would not help
 		call.Fail(resp.CrossHashSlot)
