@@ -43,9 +43,10 @@ type manifestsCmd struct {
 	// PodMonitor has Prometheus scrape the voters with no further set-up. It is off because applying it fails where its
 	// definition is not installed. Turn it on if the cluster has the Prometheus Operator. See journal/pods.md.
 	PodMonitor bool `help:"Add a PodMonitor, for clusters that have the Prometheus Operator."`
-	// With "prefer", pods start even where three of a group must share a zone. It is off because the loss of that zone
-	// then stops the group. Choose it with one zone. See journal/manifest-rollouts.md.
-	Zones string `enum:"require,prefer" default:"require" placeholder:"require|prefer" help:"Whether a pod waits rather than be a group's third in one zone (default: require). Use prefer with one zone. For two, set pod_zones in fleet.toml."`
+	// With "prefer", pods start even where three of a group must share a zone. It is off because that zone's loss can then take
+	// saved writes. Choose it only to upgrade a fleet that is already so placed. See journal/bugs/unknown-zones-passed-placement.md.
+	Zones    string `enum:"require,prefer" default:"require" placeholder:"require|prefer" help:"Whether a pod waits rather than be a group's third in one zone (default: require). Prefer is only for upgrading a fleet that was made with it."`
+	OnlyZone string `placeholder:"NAME|none" help:"Run every voter in this one zone, or with none on nodes that have no zone label. For two zones, set pod_zones in fleet.toml."`
 
 	BackupSchedule  string   `placeholder:"CRON" help:"Add a CronJob that makes a backup on this schedule."`
 	BackupClaim     string   `placeholder:"NAME" help:"The existing PersistentVolumeClaim to which it writes."`
@@ -97,7 +98,7 @@ func (c *manifestsCmd) Run(f *fleet.Config) error {
 		Memory: c.Memory, CPU: c.CPU, Storage: c.Storage, StorageClass: c.StorageClass, WitnessStorageClass: c.WitnessStorageClass,
 		PriorityClass: c.PriorityClass, PullSecrets: c.PullSecret, NodeSelector: c.NodeSelector, WitnessNodes: c.WitnessNodes,
 		Guards:      c.Guards == "on" || c.Guards == "auto" && c.PriorityClass == "",
-		Tolerations: c.Tolerate, PodMonitor: c.PodMonitor, LooseZones: c.Zones == "prefer",
+		Tolerations: c.Tolerate, PodMonitor: c.PodMonitor, LooseZones: c.Zones == "prefer", OnlyZone: c.OnlyZone,
 		BackupSchedule: c.BackupSchedule, BackupClaim: c.BackupClaim,
 		BackupRecipients: c.BackupRecipient, BackupKeep: c.BackupKeep, UDSF: gateways,
 	}); err != nil {

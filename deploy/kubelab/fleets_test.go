@@ -81,3 +81,22 @@ func (s *site) playChanges() {
 	s.play("upgrade", upgrade)
 	s.play("resize", resize)
 }
+
+func TestLoosePodsAreNotFormedAndAFleetOfOneZoneStaysThere(t *testing.T) {
+	onCluster(t, func(s *site) {
+		s.Cleanup(s.explainFailure)
+		s.run("lab image muster:v1 %s/v1/muster", builds)
+		s.run("kubectl cordon n3 n6 n9") // which leaves two zones
+		out, _ := s.try("%s", s.steps(onTheHostsNetwork, "IMAGE", "localhost/muster:v1 --zones prefer", "--groups 3", "--groups 1"))
+		s.want(out, "has not been formed, since its pods may have a majority in one zone")
+
+		s.run(`kubectl uncordon n3 n6 n9
+			kubectl label node --overwrite n1 n2 topology.kubernetes.io/zone=z0
+			muster manifests --dir fleet --image localhost/muster:v1 --only-zone z0 | kubectl apply -f -
+			kubectl delete pvc -A --all --wait=false
+			kubectl delete pod -A -l app=muster --grace-period 1 --wait=false`)
+		s.await("kubectl -n core exec operator-0 -- muster form --timeout 1m")
+		s.awaitWhole()
+		s.run(`kubectl get pod -A -l app=muster -o json | jq -e 'all(.items[]; .spec.nodeName | test("n[12369]"))'`)
+	})
+}

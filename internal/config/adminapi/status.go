@@ -28,6 +28,8 @@ type Status struct {
 	// Machine and Zone say which voters may slow down or fail together.
 	Machine string `json:"machine"`
 	Zone    string `json:"zone,omitzero"`
+	// Spread means that its pod was scheduled by a rule that gives no zone three of its group.
+	Spread bool `json:"spread,omitzero"`
 	// Stalled means that the voter is busy, most likely with its disk, and
 	// that the rest is what it last said.
 	Stalled bool `json:"stalled,omitzero"`

@@ -30,7 +30,7 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 		return Unknown, nil
 	}
 	var problems []admin.Problem
-	x := in.Config.Crossing()
+	x, isSure := in.Config.Crossing(), true
 	isCrossed := x.Exists() && !slices.ContainsFunc(in.Config.Destinations(), func(h fleet.Host) bool {
 		return in.Config.MayRun(h.Name, 0) && h.Zone != "" && !x.Has(h.Zone) // so a rebalance would spread the groups over three
 	})
@@ -38,11 +38,15 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 		return Unknown, nil
 	} else if isCrossed {
 		problems = in.crossing(x)
-	} else if len(zones) == 2 && in.Config.HasUnpinnedPods() && slices.ContainsFunc(in.Groups, hasMajorityZone) {
-		problems = []admin.Problem{{Group: admin.WholeFleet, Health: admin.Degraded, What: fleet.ErrUnpinned.Error()}}
+	} else if in.Config.HasUnpinnedPods() && len(in.Config.SecondHomes) > 0 { // a stand-in goes wherever it can, and its site is lost
+		isSure = false
+	} else if in.Config.HasUnpinnedPods() {
+		var err error
+		if isSure, err = judgePods(in.everyGroup(), len(zones)); err != nil {
+			problems = []admin.Problem{{Group: admin.WholeFleet, Health: admin.Degraded, What: err.Error()}}
+		}
 	}
-	// A pod may have moved to a node that no zone lists, and one that is down does not say where it is.
-	knowsZones := !in.Config.IsScheduled() && (!in.Config.HasUnpinnedPods() || len(in.Config.Zones) > 2)
+	knowsZones := !in.Config.IsScheduled() && !in.Config.HasUnpinnedPods()
 	for _, g := range in.everyGroup() {
 		found := crowding(g, "host", func(p admin.Process) string { return p.Machine })
 		if len(found) == 0 && !isCrossed && len(zones) > 1 && knowsZones {
@@ -56,16 +60,10 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 	}
 	if len(problems) > 0 {
 		return Failed, problems
-	} else if len(zones) == 1 {
+	} else if len(zones) == 1 || !isSure {
 		return Unknown, in.entangledWitnesses()
 	}
 	return Passed, in.entangledWitnesses()
-}
-
-func hasMajorityZone(g *admin.Group) bool {
-	return slices.ContainsFunc(g.Slots, func(p admin.Process) bool {
-		return p.Zone != "" && g.CountSlots(func(q admin.Process) bool { return q.Zone == p.Zone }) > fleet.Spare
-	})
 }
 
 // entangledWitnesses is only advice, since each witness survives the loss of a host or a zone by itself.

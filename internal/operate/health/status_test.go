@@ -3,11 +3,9 @@ package health
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -187,22 +185,6 @@ func TestNoRollbackIsOfferedToABuildBelowTheFloor(t *testing.T) {
 	}
 	if got := reportOn(t, f, answers).Totals.Rollback; got.Closed || got.Level != session.FloorLevel {
 		t.Errorf("got %+v, want it open to level %d", got, session.FloorLevel)
-	}
-}
-
-func TestUnpinnedPodsInTwoZonesFailPlacement(t *testing.T) {
-	for zones, fails := range map[string]bool{"aaabb": true, "aabbc": false, "aabb-": false} {
-		f := testFleet(t, 1)
-		f.Voters = [][]string{slices.Repeat([]string{"g0-s0-0.g0.core.svc:7000"}, fleet.Slots)}
-		answers := admintest.Healthy()
-		for slot, zone := range zones {
-			answers[slot].Status.Machine, answers[slot].Status.Zone = fmt.Sprint("node", slot), strings.Trim(string(zone), "-")
-		}
-		g := admin.GroupFromAnswers(0, admintest.Homes, answers)
-		result, problems := (&inspection{Client: admin.NewClient(f), Report: &Report{Groups: []*admin.Group{g}}}).placement()
-		if (result == Failed) != fails || strings.Contains(fmt.Sprint(problems), "pod_zones") != fails {
-			t.Errorf("pods in zones %s gave %v and %v", zones, result, problems)
-		}
 	}
 }
 

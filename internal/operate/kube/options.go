@@ -46,7 +46,9 @@ type Options struct {
 
 	// LooseZones only prefers to spread a group over zones. Otherwise no zone may have three of its voters.
 	LooseZones bool
-	// pinnedZone is [fleet.Config.PinnedZone], which takes the place of either.
+	// OnlyZone pins every voter to one zone, or with noZone to the nodes that are in none.
+	OnlyZone string
+	// pinnedZone is [fleet.Config.PinnedZone]. A pin takes the place of any spreading.
 	pinnedZone func(fleet.Voter) string
 
 	// BackupSchedule, if set, is a cron schedule on which backups go to the PersistentVolumeClaim BackupClaim.
@@ -77,11 +79,29 @@ var (
 // OnPodNetwork is false of every witness. Nothing fences one, so it can restart only on evidence that its last voters are gone.
 func (o Options) OnPodNetwork(p pod) bool { return o.PodNetwork && !p.IsWitness() }
 
-// A nodeRule has the fields of Kubernetes' NodeSelectorRequirement, with one value.
+// A nodeRule has the fields of Kubernetes' NodeSelectorRequirement, with at most one value.
 type nodeRule struct{ Key, Operator, Value string }
 
+const noZone = "none"
+
 // Zone is the one to which a pod is pinned, if any.
-func (o Options) Zone(p pod) string { return o.pinnedZone(p.Voter) }
+func (o Options) Zone(p pod) string { return cmp.Or(o.OnlyZone, o.pinnedZone(p.Voter)) }
+
+// IsSpread reports whether the scheduler keeps a pod from being its group's third in a zone.
+func (o Options) IsSpread(p pod) bool { return !o.LooseZones && o.Zone(p) == "" }
+
+var labelValue = regexp.MustCompile(`^[[:alnum:]]([\w.-]{0,61}[[:alnum:]])?$`)
+
+func (o Options) checkOnlyZone(f *fleet.Config) error {
+	switch {
+	case o.OnlyZone == "":
+	case len(f.PodZones) > 0:
+		return errors.New("fleet.toml pins the pods to two zones, with pod_zones: leave out --only-zone")
+	case !labelValue.MatchString(o.OnlyZone):
+		return fmt.Errorf("--only-zone is %q: write one value of the nodes' label %s, or %s", o.OnlyZone, zoneLabel, noZone)
+	}
+	return nil
+}
 
 // NodeRules keep a voter on the witnesses' nodes or off them, if they have any, and in its Zone.
 func (o Options) NodeRules(p pod) (rules []nodeRule) {
@@ -90,7 +110,9 @@ func (o Options) NodeRules(p pod) (rules []nodeRule) {
 	} else if found {
 		rules = append(rules, nodeRule{label, "NotIn", value})
 	}
-	if zone := o.Zone(p); zone != "" {
+	if o.OnlyZone == noZone {
+		rules = append(rules, nodeRule{zoneLabel, "DoesNotExist", ""})
+	} else if zone := o.Zone(p); zone != "" {
 		rules = append(rules, nodeRule{zoneLabel, "In", zone})
 	}
 	return rules

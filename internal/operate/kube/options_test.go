@@ -141,6 +141,7 @@ func TestAVolumeHoldsAFullStoreAndItsLog(t *testing.T) {
 func TestBadOptionsAreRefused(t *testing.T) {
 	f := newFleet(t)
 	for want, o := range map[string]Options{
+		"write one value":          {OnlyZone: "east,west"},
 		"lower max_store_mib":      {Memory: "256Mi"},
 		`"8GB" is not a quantity`:  {Storage: "8GB"},
 		`"a=b:Never" is not a tai`: {Tolerations: []string{"a=b:Never"}},
@@ -198,5 +199,40 @@ func TestThePartWithoutSecretsAndTheSecretsMakeTheWhole(t *testing.T) {
 	}
 	if maps.Copy(public, secret); !reflect.DeepEqual(public, whole) {
 		t.Error("the parts differ from the whole")
+	}
+}
+
+func TestOnlyAPodThatMustSpreadSaysThatItIsSpread(t *testing.T) {
+	for want, o := range map[bool]Options{true: {}, false: {LooseZones: true}} {
+		pod := decode(t, newFleet(t), o).pod("g1-s2")
+		says := slices.Contains(pod.Containers[0].Env, core.EnvVar{Name: "MUSTER_SPREAD", Value: "true"})
+		if says != want || (len(pod.TopologySpreadConstraints) > 0) != want {
+			t.Errorf("with %+v: %+v", o, pod)
+		}
+	}
+}
+
+func TestAFleetOfOneZoneCannotLeaveIt(t *testing.T) {
+	f := newFleet(t)
+	for zone, want := range map[string]core.NodeSelectorRequirement{
+		"east": {Key: zoneLabel, Operator: core.NodeSelectorOpIn, Values: []string{"east"}},
+		noZone: {Key: zoneLabel, Operator: core.NodeSelectorOpDoesNotExist},
+	} {
+		c := decode(t, f, Options{OnlyZone: zone})
+		for v := range f.All() {
+			pod := c.pod(v.String())
+			rules := pod.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms[0].MatchExpressions
+			if !reflect.DeepEqual(rules[len(rules)-1], want) || len(pod.TopologySpreadConstraints) > 0 ||
+				!slices.Contains(pod.Containers[0].Env, core.EnvVar{Name: "MUSTER_ZONE", Value: zone}) {
+				t.Errorf("in %s, %v has %+v", zone, v, pod)
+			}
+		}
+		if len(c.pod("operator").Affinity.PodAntiAffinity.RequiredDuringSchedulingIgnoredDuringExecution) > 0 {
+			t.Error("the second operator's pod would wait for another zone")
+		}
+	}
+	f.PodZones = []string{"east", "west"}
+	if err := Write(io.Discard, f, Options{OnlyZone: "east"}); err == nil || !strings.Contains(err.Error(), "leave out --only-zone") {
+		t.Errorf("beside pod_zones: %v", err)
 	}
 }

@@ -108,10 +108,14 @@ func repin(podSpec object, zone string) {
 			}
 		}
 	}
+	changeVariable(podSpec, "MUSTER_ZONE", zone)
+}
+
+func changeVariable(podSpec object, name, value string) {
 	for _, container := range elements(podSpec, "containers") {
 		for _, variable := range elements(container, "env") {
-			if variable["name"] == "MUSTER_ZONE" {
-				variable["value"] = zone
+			if variable["name"] == name {
+				variable["value"] = value
 			}
 		}
 	}
@@ -121,6 +125,7 @@ func repin(podSpec object, zone string) {
 // chooses the node, since it knows where there is room. If it must, it takes one that has another voter of the group.
 func (c *Cluster) confine(podSpec object, p pod, zone string) {
 	delete(podSpec, "topologySpreadConstraints")
+	changeVariable(podSpec, "MUSTER_SPREAD", "false")
 	if len(c.Zones[zone]) > 0 {
 		field(podSpec, "nodeSelector")[zoneLabel] = zone
 	}

@@ -31,10 +31,27 @@ func Form(ctx context.Context, c *admin.Client, progress health.Progress) error 
 // newFor is how long after `muster init` a fleet is taken to be new, if nothing shows that it has served.
 const newFor = 24 * time.Hour
 
-// FormIfRecent is Form for a caller that does not know the fleet to be new. Every record of a forming can be
+// FormIfPlaced is Form for a fleet that has no data yet, and so need not begin with pods that could lose some with a zone.
+func FormIfPlaced(ctx context.Context, c *admin.Client, progress health.Progress) error {
+	return form(ctx, c, progress, func(g *admin.Group) error { return checkPods(c, g) })
+}
+
+func checkPods(c *admin.Client, g *admin.Group) error {
+	if health.HasLoosePods(c, g) {
+		return fmt.Errorf("%s has not been formed, since its pods may have a majority in one zone of several, whose loss would lose saved writes. "+
+			"Apply manifests that were made without `--zones prefer`, and delete the pods and claims of what is not formed. "+
+			"In one zone add `--only-zone NAME`, and in two set pod_zones, as docs/operate/kubernetes.md says", witness.GroupName(g.Number))
+	}
+	return nil
+}
+
+// FormIfRecent is FormIfPlaced for a caller that does not know the fleet to be new. Every record of a forming can be
 // lost with the disks, and then only the age of the fleet's files tells that disaster from a first start.
 func FormIfRecent(ctx context.Context, c *admin.Client, progress health.Progress) error {
 	return form(ctx, c, progress, func(g *admin.Group) error {
+		if err := checkPods(c, g); err != nil {
+			return err
+		}
 		made, err := c.Config.Made()
 		if err != nil || time.Since(made) < newFor {
 			return err
@@ -83,8 +100,10 @@ func FormNew(ctx context.Context, c *admin.Client, groups []*admin.Group, check 
 		return err
 	}
 	candidates = slices.DeleteFunc(candidates, func(g *admin.Group) bool { return slices.Contains(found, g.Number) })
-	if check != nil && len(candidates) > 0 {
-		if err := check(candidates[0]); err != nil {
+	for _, g := range candidates {
+		if check == nil {
+			break
+		} else if err := check(g); err != nil {
 			return err
 		}
 	}

@@ -50,7 +50,7 @@ func (s *server) look() *view {
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(), Markless: true,
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
-		Started: s.started, Machine: s.cfg.Machine, Zone: s.zone(), HasServed: s.hasServed,
+		Started: s.started, Machine: s.cfg.Machine, Zone: s.zone(), Spread: s.cfg.Spread, HasServed: s.hasServed,
 		StoreBytes: store.Memory(), StoreLimit: s.storeLimit(), ReplyBytes: store.ReplyMemory(),
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		ToleratedIDs: v.clients.ToleratedIDs,
