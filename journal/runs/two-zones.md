@@ -28,10 +28,10 @@ No run lost a saved write, gave a wrong answer or had two sides serve.
 | `site lose west` spent its whole timeout on one stand-in before it gave any advice | An idle leader had not noticed that its witnesses had stopped | No stand-in is seated until a witness runs | `TestNoStandInIsSeatedWhileItsGroupHasNoWitness` |
 | With the west lost, `site lose east` marked that too, and waited for "a place to run" | Nothing checked that a host was left | It refuses, and says what is left to do | `TestTheLastZoneIsNotLost` |
 | `restart` would stop a host with both far voters of a group, as when one is a stand-in. This was found by reading | It counted only a majority | It refuses | `TestNoHostRestartsWithBothFarVoters` |
-| `status` passed unpinned pods in two zones, and `site status` named `rebalance`. This was found by reading | A pod did not know its zone | With `--zones prefer` it reads its label. `status`, `site status` and the end of a rollout name `pod_zones` | `TestUnpinnedPodsInTwoZonesFailPlacement`, `TestPodsThatMayBeInTwoZonesByChanceAreFoundOut` |
+| `status` passed unpinned pods in two zones, and `site status` named `rebalance`. This was found by reading | A pod did not know its zone | With `--zones prefer` it reads its label. `status`, `site status` and the end of a rollout name `pod_zones` | `TestUnpinnedPodsPassPlacementOnlyWithProof`, `TestPodsThatMayBeInTwoZonesByChanceAreFoundOut` |
 
 ## What is left
-[The known issues](../../docs/known-issues.md) have all three.
+The first [has since been fixed](../bugs/unknown-zones-passed-placement.md). [The known issues](../../docs/known-issues.md) have the others.
 - Kubernetes gives pods that label from 1.35, and no cluster was run. On an older one `status` still passes such a fleet. The default manifests do not start in two zones.
   A second model checked the label against Kubernetes' changelog and its page on admission controllers: `PodTopologyLabelsAdmission` is on by default from 1.35, and copies `topology.kubernetes.io/zone`.
   It did not make `status` fail while the zones are unknown. A pod in one zone, or on a node with no label, looks the same, and those are what `--zones prefer` is for. Their `status --wait` would fail for good, and no write would be safer.
