@@ -42,7 +42,8 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 		isSure = false
 	} else if in.Config.HasUnpinnedPods() {
 		var err error
-		if isSure, err = judgePods(in.everyGroup(), len(zones)); err != nil {
+		isSure, err = judgePods(in.everyGroup(), len(zones))
+		if err != nil {
 			problems = []admin.Problem{{Group: admin.WholeFleet, Health: admin.Degraded, What: err.Error()}}
 		}
 	}
