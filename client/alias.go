@@ -94,6 +94,8 @@ type reservation struct {
 	token      string // empty until it has been made
 	// mayHaveHeir is set if the alias may be taken even though it can be reserved.
 	mayHaveHeir bool
+	// fromPool is set if a pool gave it. Should that have given it again, the later taker keeps it.
+	fromPool bool
 	// The voters make the alias of a lookup from its tag.
 	isLookup bool
 	lookup   lookup
@@ -179,7 +181,13 @@ func (c *Client) reserve(ctx context.Context, r *reservation) (token string, err
 		if r.isLookup { // only if somebody has reserved that very alias by its name
 			return "", &AliasError{Alias: r.lookup.name}
 		}
+		if r.fromPool {
+			return "", &AliasError{Alias: r.alias}
+		}
 		token, err = c.evict(ctx, r)
+	}
+	if errors.Is(err, errInherited) { // which here means a pool's quarantine
+		return "", &AliasError{Alias: r.alias}
 	}
 	return token, err
 }

@@ -58,14 +58,14 @@ func (e *GroupError) Unwrap() error { return e.Err }
 // An AliasError says which alias is taken. It matches [ErrAliasTaken].
 type AliasError struct {
 	Alias string
-	// Key is the session that carries it. It is empty if that is beyond the user's prefixes. Such an
-	// alias is not free until the fleet has swept it, some seconds after the session has let go of it.
+	// Key is the session that carries it. It is empty if that is beyond the user's prefixes, or if a [Pool] holds the alias back.
+	// Such an alias is not free until the fleet has swept it, some seconds after the session has let go of it.
 	Key string
 }
 
 func (e *AliasError) Error() string {
 	if e.Key == "" {
-		return fmt.Sprintf("%v: %q is reserved for another user's", ErrAliasTaken, e.Alias)
+		return fmt.Sprintf("%v: %q is reserved for another user's, or by its pool", ErrAliasTaken, e.Alias)
 	}
 	return fmt.Sprintf("%v: %q carries %q", ErrAliasTaken, e.Key, e.Alias)
 }

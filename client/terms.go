@@ -33,7 +33,7 @@ func (t *terms) isWithdrawn() bool {
 }
 
 // beginnings are those of the commands that have PriorityNew unless they claim another.
-var beginnings = [...][]byte{appendBulk(nil, "SESSION.CREATE"), appendBulk(nil, "ALIAS.RESERVE"), appendBulk(nil, "LOOKUP.RESERVE")}
+var beginnings = [...][]byte{appendBulk(nil, "SESSION.CREATE"), appendBulk(nil, "ALIAS.RESERVE"), appendBulk(nil, "LOOKUP.RESERVE"), appendBulk(nil, "POOL.TAKE")}
 
 func (c *Client) termsOf(ctx context.Context, call *call) (t terms) {
 	if ends, has := ctx.Deadline(); has && ends.Sub(epoch) < call.expires {

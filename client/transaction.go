@@ -11,7 +11,7 @@ import (
 )
 
 // A Transaction is several writes that all take effect at one instant, or none
-// does. Each must be to a key of its own, and the keys must share a hash slot, as
+// does. Each but a counter must be to a key of its own, and the keys must share a hash slot, as
 // they do if they have the same {hash tag}. It may have about 200 writes, with
 // 1 MiB of values in all. One write may take an [Alias] from a session that another
 // deletes or gives [Unalias]. The alias then passes at that instant, and is never free.
@@ -83,8 +83,12 @@ func (t *Transaction[T]) perform(ctx context.Context, id string, own ownID) ([]S
 
 	reply, err := t.store.client.perform(ctx, lasting, call)
 	stamps, each := make([]Stamp, len(t.writes)), fieldsOf(reply, &err)
-	for i := range stamps {
-		stamps[i] = each.array().stamp()
+	for i, w := range t.writes {
+		if w.sum != nil {
+			*w.sum = each.number()
+		} else {
+			stamps[i] = each.array().stamp()
+		}
 	}
 	if err != nil {
 		return nil, t.blame(err)

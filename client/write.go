@@ -22,7 +22,8 @@ type write struct {
 	// A write gives up the aliases that it removes, or all if it deletes its session.
 	removes   []string
 	deletes   bool
-	creates   bool // it is a Put that fails if the session exists
+	creates   bool   // it is a Put that fails if the session exists
+	sum       *int64 // is set if it adds to a counter
 	id        string
 	lacksDate bool  // and so is rejected
 	err       error // why it cannot be made, if it has only been collected

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"example.com/muster/client"
 )
 
 // demonstrate fills the address pool while an instance is killed, and then
@@ -142,9 +144,9 @@ func (d *demo) refill(ctx context.Context) error {
 		return err
 	}
 	extra, err := d.survivor().call(ctx, "PUT", "/sessions/"+subscriber(poolSize+leavers))
-	if err == nil || !strings.Contains(err.Error(), errPoolEmpty.Error()) {
+	if err == nil || !strings.Contains(err.Error(), client.ErrPoolEmpty.Error()) {
 		return errors.Join(fmt.Errorf("one more than the pool holds was given %+v", extra), err)
 	}
-	fmt.Println("  checked: one more is refused, since " + errPoolEmpty.Error())
+	fmt.Println("  checked: one more is refused, since every address is in use")
 	return nil
 }

@@ -23,10 +23,14 @@ func runInstance(ctx context.Context, name, musterAddr, upfAddr string) error {
 	}
 	defer muster.Close()
 	s := &smf{
-		name:     name,
-		muster:   muster,
-		sessions: client.JSON[pduSession](muster),
-		leases:   client.Bytes(muster),
+		name:      name,
+		muster:    muster,
+		sessions:  client.JSON[pduSession](muster),
+		leases:    client.Bytes(muster),
+		addresses: muster.Pool(addressPool),
+	}
+	if err := s.addresses.Create(ctx, firstAddress, lastAddress, quarantine); err != nil {
+		return err
 	}
 	if s.n4, err = associate(ctx, upfAddr, s.sawTraffic); err != nil {
 		return err
@@ -73,7 +77,7 @@ func (s *smf) api() http.Handler {
 		if err != nil {
 			return pduSession{}, errors.Join(client.ErrRejected, err)
 		}
-		session, err := s.sessions.Lookup(r.Context(), ipAlias(ip))
+		session, err := s.sessions.Lookup(r.Context(), s.addresses.Alias(ip.String()))
 		return session.Value, err
 	}))
 	return mux

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -13,8 +12,12 @@ import (
 )
 
 const (
-	sessionPrefix = "smf:session:"
-	poolSize      = 200 // addresses, from 10.45.0.1
+	sessionPrefix                    = "smf:session:"
+	seids         client.IDs[uint64] = "seid:"
+
+	addressPool, firstAddress, lastAddress, poolSize = "smf:addresses", "10.45.0.1", "10.45.0.200", 200
+	// quarantine lets the user plane forget an address before it is given again.
+	quarantine = time.Second
 
 	// setUpTime is how long a half-made session may hold its address.
 	setUpTime = 30 * time.Second
@@ -30,23 +33,18 @@ type pduSession struct {
 	UserPlaneSEID uint64 `json:"user_plane_seid"`
 }
 
-func ipAlias(ip netip.Addr) string { return "ip:" + ip.String() }
-func seidAlias(seid uint64) string { return fmt.Sprintf("seid:%x", seid) }
-
-var (
-	errPoolEmpty = errors.New("every address is in use")
-	errNotOurs   = errors.New("another instance owns the session")
-)
+var errNotOurs = errors.New("another instance owns the session")
 
 // An smf is one instance. It keeps no session in memory, so it may die at any line.
 // Its client has its name as Options.Owner, so a write to another instance's session gets ErrFenced.
 type smf struct {
-	name     string // never used by another process
-	muster   *client.Client
-	sessions *client.Store[pduSession]
-	leases   *client.Store[[]byte]
-	lease    client.Stamp
-	n4       *n4
+	name      string // never used by another process
+	muster    *client.Client
+	sessions  *client.Store[pduSession]
+	addresses client.Pool
+	leases    *client.Store[[]byte]
+	lease     client.Stamp
+	n4        *n4
 }
 
 // establish gives a subscriber a session, or finishes or returns the one that
@@ -70,25 +68,25 @@ func (s *smf) establish(ctx context.Context, subscriber string) (pduSession, err
 	return session.Value, err
 }
 
-// allocate creates a session with a free address. There is no separate pool to
-// keep in step: an address is in use exactly while a session has it as an alias.
+// allocate creates a session with a free address. An address is in use exactly while a session has it as an alias, so a crash leaks none.
+// The create takes one round: the address is taken alongside the step before it, and the SEID has the key's hash slot.
 func (s *smf) allocate(ctx context.Context, subscriber string) error {
-	if _, err := s.sessions.Get(ctx, sessionPrefix+subscriber); !errors.Is(err, client.ErrNotFound) {
+	key := sessionPrefix + subscriber
+	taking := s.addresses.TakeAhead(ctx, key)
+	if _, err := s.sessions.Get(ctx, key); !errors.Is(err, client.ErrNotFound) { // a real SMF would also ask the UDM and the PCF here
 		return err
 	}
-	for _, host := range rand.Perm(poolSize) {
-		p := pduSession{Subscriber: subscriber, IP: netip.AddrFrom4([4]byte{10, 45, 0, byte(1 + host)}), SEID: rand.Uint64() | 1}
-		// A read waits for no disk, so it is the cheap way past addresses in use.
-		if _, err := s.sessions.Lookup(ctx, ipAlias(p.IP)); err == nil {
-			continue
-		}
-		_, err := s.sessions.Create(ctx, sessionPrefix+subscriber, s.name, p,
-			client.Alias(ipAlias(p.IP)), client.Alias(seidAlias(p.SEID)), client.TTL(setUpTime))
-		if !errors.Is(err, client.ErrAliasTaken) {
-			return err
-		}
+	address, err := taking()
+	if err != nil {
+		return err
 	}
-	return errPoolEmpty
+	ip, err := netip.ParseAddr(address.Value)
+	if err != nil {
+		return err
+	}
+	p := pduSession{Subscriber: subscriber, IP: ip, SEID: seids.Draw(key)}
+	_, err = s.sessions.Create(ctx, key, s.name, p, address.Option(), client.Alias(seids.Alias(p.SEID)), client.TTL(setUpTime))
+	return err
 }
 
 // idle starts the timer after which a silent subscriber loses its session.
@@ -102,7 +100,7 @@ func (s *smf) idle(ctx context.Context, subscriber string, timer time.Duration) 
 
 // sawTraffic stops that timer, and wakes a dormant session. The user plane's report names only the SEID.
 func (s *smf) sawTraffic(ctx context.Context, seid uint64) (pduSession, error) {
-	session, err := s.sessions.Lookup(ctx, seidAlias(seid))
+	session, err := s.sessions.Lookup(ctx, seids.Alias(seid))
 	if err != nil {
 		return pduSession{}, err
 	}

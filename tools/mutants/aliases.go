@@ -47,6 +47,15 @@ var aliasMutants = []mutant{
 	{"a write takes over a reservation without revoking it", "store/session.TestAWriteReservesAllOfItsAliasesOrNone", []edit{
 		{"store/session/localalias.go", "s.raiseRevoked(uint16(keyspace.HashSlot(alias)), e.version)", ""},
 	}},
+	{"a take ignores a quarantine", "store/session.TestAQuarantineKeepsAValueFromOthersUntilItEnds", []edit{
+		{"store/session/pool.go", "quarantine > 0 {", "quarantine < 0 {"},
+	}},
+	{"a take does not wait for a repair", "store/session.TestAPoolWaitsForTheRepairOfAliases", []edit{
+		{"store/session/recoveries.go", " || op.Kind == TakeFromPool", ""},
+	}},
+	{"a repeated take gives a token for a later pool's value", "store/session.TestARepeatedTakeGivesNoTokenForAnotherPoolsValue", []edit{
+		{"store/session/pool.go", "pool.fence > res.Version", "pool.fence == 0"},
+	}},
 	{"an heir that a look-up misses", heirMoves, []edit{
 		{"store/session/read.go", "return s.getHeir(op, res)", "return NotFound"},
 	}},

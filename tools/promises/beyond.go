@@ -88,6 +88,7 @@ func (f lossyFault) scenario() scenario {
 		lister := newCaller("app")
 		every(1, func() { listByCommands(lister) })
 		every(0.02, holdAliases(newCaller("app")))
+		usePools()
 		readMarkers := writeMarkers()
 		calm.Store(false)
 		sleep(4)

@@ -14,7 +14,7 @@ import (
 func TestTheOutsideCheckSharesNoCodeWithMuster(t *testing.T) {
 	const module = "example.com/muster"
 	callers := strings.Fields(`batches.go clients.go goclient.go gofeatures.go handoffs.go late.go listings.go load.go losses.go
-		pipelines.go programs.go splices.go wide.go`)
+		pipelines.go pools.go programs.go splices.go wide.go`)
 	files, _ := filepath.Glob("*.go")
 	if len(files) == 0 {
 		t.Error("there is no source")

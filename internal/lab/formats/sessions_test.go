@@ -28,6 +28,28 @@ func TestAWriteThatFollowsAnother(t *testing.T) {
 	golden.Check(t, "after", fmt.Sprintf("level %d: %x\n", b.Level(), b.Writes()))
 }
 
+// A pool, a value in quarantine, and the remembered replies of a take and of three counters.
+func TestPoolsAndCounters(t *testing.T) {
+	definition, err := session.DefinePool([]byte("2001:db8::/80"), []byte("2001:db8:0:1::/80"), time.Minute)
+	require.NoError(t, err)
+	counters := session.Op{Kind: session.Atomic, ID: []byte("2")}
+	for range 3 {
+		counters.AddPart(&session.Op{Kind: session.Increment, Key: []byte("n"), Delta: 5})
+	}
+	var b session.Batch
+	b.Add(&session.Op{Kind: session.CreatePool, Key: []byte("p"), Value: definition})
+	b.Add(&session.Op{Kind: session.TakeFromPool, Key: []byte("p"), Value: []byte("key"), ID: []byte("1")})
+	b.Add(&session.Op{Kind: session.Release, Key: []byte("p{p}@pool:2001:db8::/80"), IfVersion: 2})
+	b.Add(&counters)
+	s := session.New()
+	s.RaiseLevel(b.Level())
+	s.Apply(b.Writes())
+	view, export := s.View(), s.Export()
+	defer view.Close()
+	defer export.Close()
+	golden.Check(t, "pools", fmt.Sprintf("levels %d and %d: %x\nsnapshot %q\nbackup %x\n", b.Level(), counters.Level(), b.Writes(), view.Next(nil), export.Next(nil)))
+}
+
 func TestWritesInALogEntry(t *testing.T) {
 	var b session.Batch
 	b.Add(&session.Op{

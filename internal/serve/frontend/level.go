@@ -7,9 +7,15 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-const ifOwnerTooEarly = resp.Failure("ERR IFOWNER needs feature level 7: upgrade the fleet, and run `muster upgrade --finish`")
+const (
+	needsUpgrade = " needs feature level 7: upgrade the fleet, and run `muster upgrade --finish`"
 
-// judgeLevel returns the refusal of a write that has IFOWNER or AFTER, if the group is below that level. The voter would
+	ifOwnerTooEarly  = resp.Failure("ERR IFOWNER" + needsUpgrade)
+	poolsTooEarly    = resp.Failure("ERR a pool" + needsUpgrade)
+	countersTooEarly = resp.Failure("ERR a counter in SESSION.ATOMIC" + needsUpgrade)
+)
+
+// judgeLevel returns the refusal of a write that needs feature level 7, if the group is below it. The voter would
 // instead refuse all that came with it, or raise the level and so close the way back from an upgrade.
 func (s *Service) judgeLevel(call *resp.Call) resp.Failure {
 	switch level := s.cfg.Backend.Sessions().Level(); {
@@ -17,6 +23,10 @@ func (s *Service) judgeLevel(call *resp.Call) resp.Failure {
 		return resp.AfterTooEarly
 	case level < session.IfOwnerLevel && call.Op.HasIfOwner():
 		return ifOwnerTooEarly
+	case level < session.PoolsLevel && (call.Op.Kind == session.CreatePool || call.Op.Kind == session.TakeFromPool):
+		return poolsTooEarly
+	case level < session.CountersLevel && call.Op.HasCounters():
+		return countersTooEarly
 	}
 	return ""
 }

@@ -65,6 +65,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 		giveUp(staleAnchor)
 	case res.Status == session.Early:
 		giveUp(resp.Early)
+	case res.Status == session.NotKept:
+		giveUp(resp.ReplyNotKept)
 	case res.Status == session.TooLate:
 		giveUp(tooLate)
 	case res.Status == session.Revoked && a.command.Kind != session.Atomic: // as any write of a transaction can be

@@ -48,7 +48,7 @@ var permissions = []struct {
 	{permission{users.Read, oneKey}, "HGET HMGET HEXISTS HSTRLEN HGETALL HKEYS HVALS HLEN HSCAN LRANGE LINDEX LLEN"},
 	{permission{users.Read, manyKeys}, "MGET EXISTS WATCH"},
 	{permission{users.Read, filtered}, "SCAN SESSION.SCAN SESSION.LIST"},
-	{permission{users.Read, oneKey | filtered}, "SESSION.DESCRIBE ALIAS.GET EXPIRED.READ"},
+	{permission{users.Read, oneKey | filtered}, "SESSION.DESCRIBE EXPIRED.READ"},
 	{permission{users.Read, filtered}, "SESSION.FIND SESSION.COUNT"},
 	{permission{users.Read, oneKey | filtered}, "LOOKUP.KEYS"},
 	{permission{users.Read, wholeGroup}, "DBSIZE"},
@@ -70,10 +70,15 @@ var permissions = []struct {
 	{permission{users.Write, oneKey | byPrefix}, "EVENTS.SUBSCRIBE"},
 	{permission{users.Write, byPrefix}, "OWNER.FENCE OWNER.UNFENCE"},
 
+	{permission{users.Read, oneKey}, "POOL.INFO"},
+	{permission{users.Write, oneKey}, "POOL.CREATE"},
+	{permission{users.Write, oneKey | keyAsValue}, "POOL.TAKE"}, // its aliases begin with its name
+
 	// The voters' sweepers send these too.
+	{permission{users.Read | users.SweepAliases, oneKey | filtered}, "ALIAS.GET"},
 	{permission{users.Read | users.SweepAliases, filtered}, "ALIAS.SCAN"},
 	{permission{users.Read | users.CheckAliases, oneKey}, "SESSION.CARRIES"},
-	{permission{users.CheckAliases, noKeys}, "ALIAS.CARRIED"},
+	{permission{users.CheckAliases, noKeys}, "ALIAS.CARRIED POOL.CARRIED"},
 	{permission{users.Write | users.CheckAliases, oneKey}, "SESSION.REVOKE"},
 	{permission{users.Write | users.SweepAliases, oneKey}, "ALIAS.RELEASE"},
 }

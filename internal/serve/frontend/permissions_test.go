@@ -97,7 +97,7 @@ func TestNoCommandTakesANameOutsideThePrefixes(t *testing.T) {
 			for i, placeholder := range placeholders {
 				word := "1"
 				switch placeholder {
-				case "key", "alias", "consumer":
+				case "key", "alias", "consumer", "pool":
 					if word = "a:" + name + placeholder; i == foreign {
 						word = "z" + word
 					}
@@ -118,7 +118,7 @@ func TestNoCommandTakesANameOutsideThePrefixes(t *testing.T) {
 			return strings.Join(words, " ")
 		}
 		for i, placeholder := range placeholders {
-			if slices.Contains([]string{"key", "alias", "consumer"}, placeholder) {
+			if slices.Contains([]string{"key", "alias", "consumer", "pool"}, placeholder) {
 				w := f.logIn("smf")
 				f.expect(w, line(i), "^-NOPERM")
 				if cmd.rules&neverQueued == 0 {

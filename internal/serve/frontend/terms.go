@@ -27,7 +27,7 @@ func (c *Conn) priorityOf(cmd *command) priority.Class {
 	class := c.terms.claimed
 	switch {
 	case class != priority.Auto:
-	case cmd.Kind == session.Create, cmd.Kind == session.Reserve:
+	case cmd.Kind == session.Create, cmd.Kind == session.Reserve, cmd.Kind == session.TakeFromPool:
 		return priority.New
 	default:
 		class = priority.Existing

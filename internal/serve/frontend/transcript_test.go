@@ -16,7 +16,7 @@ import (
 // TestTranscripts plays the files in testdata/transcripts; -rewrite
 // regenerates their expected output. The directives:
 //
-//	start [groups=N] [password=P] [max-bytes=N]   a new voter, and a connection to it
+//	start [groups=N] [password=P] [max-bytes=N] [level=N]   a new voter, and a connection to it
 //	connect                another connection
 //	run                    send each line as a command, and let the voter answer
 //	send                   the same, but the voter keeps the request
@@ -49,6 +49,7 @@ func TestTranscripts(t *testing.T) {
 				}
 				cfg.MaxBytes = int64(number("max-bytes"))
 				s, b = newService(max(number("groups"), 1), cfg)
+				b.store.RaiseLevel(number("level"))
 				w = dial(s)
 			case "connect":
 				w = dial(s)

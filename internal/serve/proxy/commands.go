@@ -32,7 +32,7 @@ const (
 // sessionCommands are those of Muster's own commands that are about one key, and do not return it.
 // The others take anchors or aliases, which need a client that knows of groups.
 const sessionCommands = "SESSION.CREATE SESSION.GET SESSION.UPDATE SESSION.HANDOVER SESSION.TOUCH SESSION.DELETE " +
-	"SESSION.PUT SESSION.PATCH SESSION.REMOVE SESSION.SCHEDULE SESSION.TIMERS LOOKUP.RESERVE"
+	"SESSION.PUT SESSION.PATCH SESSION.REMOVE SESSION.SCHEDULE SESSION.TIMERS LOOKUP.RESERVE POOL.CREATE POOL.TAKE POOL.INFO"
 
 func commandsByName(m *metrics) map[string]*command {
 	byName, voters := map[string]*command{}, resp.Commands()
@@ -93,6 +93,9 @@ func (cmd *command) writes() bool { return cmd.Name == "EXEC" || cmd.local == ni
 
 func (cmd *command) isSession() bool { return strings.HasPrefix(cmd.Name, "SESSION.") }
 
+// takesID reports whether a write may have an ID of its program's.
+func (cmd *command) takesID() bool { return cmd.isSession() || strings.HasPrefix(cmd.Name, "POOL.") }
+
 func (cmd *command) kind() string {
 	if cmd.writes() {
 		return "write"
@@ -109,6 +112,11 @@ func (cmd *command) isKey(position int) bool {
 		return position == 1
 	}
 	return position > 0 && (position-1)%cmd.KeyStep() == 0
+}
+
+// takesPrefix reports whether the word at a position gets its database's prefix. POOL.TAKE names a key that it does not touch.
+func (cmd *command) takesPrefix(position int) bool {
+	return cmd.isKey(position) || position == 2 && cmd.Name == "POOL.TAKE"
 }
 
 // longestName is more than any command's.

@@ -100,10 +100,21 @@ func TestTheProxyKnowsWhereEveryCommandsKeysAre(t *testing.T) {
 			if cmd.isKey(1) || cmd.isKey(2) || !cmd.isKey(3) || cmd.Usage != "value name key" {
 				t.Errorf("%s %s", name, cmd.Usage)
 			}
+		} else if strings.HasPrefix(name, "POOL.") {
+			if !cmd.isKey(1) || cmd.takesPrefix(2) != strings.HasPrefix(cmd.Usage, "pool key") {
+				t.Errorf("%s %s", name, cmd.Usage)
+			}
 		} else if cmd.local == nil && (!usual.MatchString(cmd.Usage) || another.MatchString(cmd.Usage) && !several) {
 			t.Errorf("%s %s", name, cmd.Usage)
 		}
 	}
+}
+
+func TestAPoolAndTheKeyOfATakeAreInTheDatabase(t *testing.T) {
+	play(t, Config{Unordered: true, Databases: Databases{0: "smf:"}}, func(s *stage) {
+		s.connect().send("POOL.CREATE a 1 9", "POOL.TAKE b pdu", "POOL.INFO c")
+		s.expectCalls("once POOL.CREATE smf:a 1 9", "once POOL.TAKE smf:b smf:pdu", "POOL.INFO smf:c")
+	})
 }
 
 func TestWithoutPrefixesThereIsOnlyDatabaseZero(t *testing.T) {

@@ -68,14 +68,14 @@ func (c *conn) own(cmd *command, words [][]byte) [][]byte {
 	prefix, size := c.server.cfg.Databases[c.database], 0
 	for i, word := range words {
 		size += len(word)
-		if cmd.isKey(i) {
+		if cmd.takesPrefix(i) {
 			size += len(prefix)
 		}
 	}
 	buf, copies := make([]byte, 0, size), make([][]byte, len(words))
 	for i, word := range words {
 		start := len(buf)
-		if cmd.isKey(i) {
+		if cmd.takesPrefix(i) {
 			buf = append(buf, prefix...)
 		}
 		buf = append(buf, word...)

@@ -28,7 +28,7 @@ type link struct {
 // linkFor returns the link of a write to one hash slot, if it can have one.
 func (c *conn) linkFor(r *request, words [][]byte) *link {
 	const wordsOfAfter = 3
-	mayHaveID := slices.ContainsFunc(words[2:], func(word []byte) bool { return is(word, "ID") }) && r.command.isSession()
+	mayHaveID := slices.ContainsFunc(words[2:], func(word []byte) bool { return is(word, "ID") }) && r.command.takesID()
 	switch name := r.command.Name; {
 	case c.sequence.unordered, mayHaveID, len(words)+wordsOfAfter > resp.MaxWords, r.bytes > resp.MaxFrame/2:
 	case name == "GETEX", name == "LOOKUP.RESERVE": // the first may be a read, and the second's ID is not kept under its first word

@@ -7,6 +7,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/serve/sweeper"
+	"example.com/muster/internal/store/session"
 )
 
 // sweep reclaims unused aliases whenever this voter leads, until ctx ends.
@@ -14,8 +15,29 @@ func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
 		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, Names: s.names, Log: s.log,
 		Reservations: func() ([]int, uint64) { return s.reservations(ctx) }, Leads: s.elected,
+		Store: func(read func(*session.Store)) bool { return s.readIfLeading(ctx, read) },
 		Proof: func(group int) string { return courier.Sender(s.cfg.Group, group, s.credentials.GroupKey()) },
 	})
+}
+
+// readIfLeading is [sweeper.Config.Store]. After ctx has ended, read may yet be called.
+func (s *server) readIfLeading(ctx context.Context, read func(*session.Store)) bool {
+	if s.gossip.Map().Route(s.cfg.Group).Leader != s.cfg.Slot {
+		return false
+	}
+	done := make(chan bool, 1)
+	s.loop.Post(func() {
+		if s.voter.Leads() {
+			read(s.voter.Sessions())
+		}
+		done <- s.voter.Leads()
+	})
+	select {
+	case leads := <-done:
+		return leads
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // groupOfProof checks what a sweeper shows. It is what a courier shows, and is good in one group only.

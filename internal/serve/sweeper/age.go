@@ -11,8 +11,9 @@ const grace = 2 * time.Second
 // ages tells which reservations are older than the grace, without waiting for it. Tokens come from the
 // group's counter, which only rises. A mistake here, as after a recovery, only makes a writer reserve again.
 type ages struct {
-	settled uint64     // the counter as it was at least a grace ago
-	recent  []sighting // later sightings, oldest first
+	settled uint64        // the counter as it was at least a grace ago
+	recent  []sighting    // later sightings, oldest first
+	longer  time.Duration // is added to the grace
 }
 
 type sighting struct {
@@ -21,7 +22,7 @@ type sighting struct {
 }
 
 func (a *ages) saw(counter uint64, now time.Time) {
-	for len(a.recent) > 0 && now.Sub(a.recent[0].at) >= grace {
+	for len(a.recent) > 0 && now.Sub(a.recent[0].at) >= grace+a.longer {
 		a.settled, a.recent = a.recent[0].counter, a.recent[1:]
 	}
 	a.recent = append(a.recent, sighting{counter, now})

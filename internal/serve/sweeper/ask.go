@@ -31,7 +31,7 @@ func ask(ctx context.Context, leader *redis.Client, part []reservation, words fu
 	}
 	pipeline.Exec(ctx) // each command has its own error
 	for i, cmd := range cmds {
-		if err := cmd.Err(); err != nil && !redis.HasErrorPrefix(err, "EXISTS") {
+		if err := cmd.Err(); err != nil && err != redis.Nil && !redis.HasErrorPrefix(err, "EXISTS") {
 			return nil, err
 		}
 		replies[i] = cmd.Val()

@@ -12,6 +12,8 @@
 // It need not search to learn whether there is work. Every alias that is carried is reserved, so
 // the reservations here for another group's sessions, less the aliases of this group that those
 // sessions carry, are the unused ones. It asks a few groups for that count, and plan.go decides from it.
+//
+// The values of pools are scarce, so somebody does wait for those. pools.go sweeps them.
 package sweeper
 
 import (
@@ -22,6 +24,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +35,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/session"
 )
 
 const (
@@ -52,6 +56,8 @@ type Config struct {
 	// Reservations returns how many the group holds for the sessions of each group, and
 	// the counter from which it gives tokens. It returns none unless this voter leads.
 	Reservations func() (byGroup []int, counter uint64)
+	// Store, if it is not nil, calls read on the store's goroutine if this voter leads, and reports whether it has. Pools need it.
+	Store func(read func(*session.Store)) bool
 	// Leads, if it is not nil, can be read while this voter leads. It spares a follower its wake-ups.
 	Leads <-chan struct{}
 	// Credentials returns what the sweeper needs at a group's leader on a host; either may be empty.
@@ -82,10 +88,19 @@ type reservation struct{ alias, key, token string }
 // size is about what a reservation costs the sweeper in memory.
 func (r reservation) size() int { return len(r.alias) + len(r.key) + len(r.token) + 80 }
 
+func newSweeper(cfg Config) *sweeper {
+	return &sweeper{Config: cfg, kept: map[int]*redis.Client{}, asking: make(chan struct{}, maxConnections)}
+}
+
 // Run sweeps whenever this voter leads a group that has unused reservations, until the context ends.
 func Run(ctx context.Context, cfg Config) {
 	logging.Disable() // or go-redis would print each failed dial among the voter's log lines
-	s := &sweeper{Config: cfg, kept: map[int]*redis.Client{}, asking: make(chan struct{}, maxConnections)}
+	if cfg.Store != nil {
+		var pools sync.WaitGroup
+		defer pools.Wait()
+		pools.Go(func() { newSweeper(cfg).runPools(ctx) })
+	}
+	s := newSweeper(cfg)
 	defer s.keep(nil)
 	for interval := quietInterval; sleep(ctx, interval) == nil; {
 		err := s.step(ctx)
@@ -264,7 +279,7 @@ func (s *sweeper) scan(ctx context.Context, cursor string, count int, chosen fun
 			return nil, "", err
 		}
 		for _, r := range page {
-			if group := m.Keyspace.OwnerOfKey([]byte(r.key)); chosen(group) && s.ages.old(r.token) {
+			if group := m.Keyspace.OwnerOfKey([]byte(r.key)); chosen(group) && s.ages.old(r.token) && !session.IsPooled([]byte(r.alias)) {
 				byGroup[group] = append(byGroup[group], r)
 				size += r.size()
 			}

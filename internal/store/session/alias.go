@@ -1,9 +1,6 @@
 package session
 
-import (
-	"bytes"
-	"math"
-)
+import "math"
 
 // An alias is a second key of a session, unique in the whole fleet. It hashes
 // to a group of its own, which shares no log with the session's. Two steps
@@ -32,10 +29,10 @@ import (
 
 func (s *Store) reserve(op *Op, res *Result) Status {
 	e := lookUp(&s.reservations, op.Key)
-	if e.found && !bytes.Equal(e.value, op.Value) {
-		return Exists
+	if status := s.admitsHolder(&e, op); status != OK {
+		return status
 	}
-	e.value = op.Value
+	e.value, e.deadline = op.Value, 0
 	status := s.put(&s.reservations, &e)
 	res.Key, res.Value, res.Version = op.Key, op.Value, e.version
 	return status
@@ -94,8 +91,10 @@ func (s *Store) setRevoked(slot uint16, floor uint64) {
 
 func (s *Store) release(op *Op, res *Result) Status {
 	if e := lookUp(&s.reservations, op.Key); e.found && e.version == op.IfVersion {
-		s.reservations.remove(e.row)
-		res.N = 1
+		ended := s.endReservation(&e)
+		if ended {
+			res.N = 1
+		}
 	}
 	return OK
 }

@@ -11,8 +11,9 @@ import "iter"
 // Each takes one version from the counter, so the first version determines the whole
 // result. That is why one remembered reply is enough, however many writes there are.
 // In that reply, the fence is the position of the write that failed, if one did.
+// counters.go has the exceptions to both rules.
 
-// AddPart adds to an Atomic op a Create, Update, Patch, Handover, Touch or Delete that has no ID.
+// AddPart adds to an Atomic op a Create, Update, Patch, Handover, Touch, Delete or counter that has no ID.
 func (op *Op) AddPart(write *Op) {
 	op.Keys, op.Value = append(op.Keys, write.Key), appendOp(op.Value, write)
 }
@@ -38,10 +39,15 @@ func (s *Store) atomic(op *Op, res *Result) Status {
 		res.Fence = uint64(failed)
 		return status
 	}
-	res.Version = s.counter + 1
+	res.Version, s.sums = s.counter+1, s.sums[:0]
+	var written Result
 	for _, part := range op.Parts() {
-		if status := kinds[part.Kind].perform(s, part, new(Result)); status != OK {
+		if status := kinds[part.Kind].perform(s, part, &written); status != OK {
 			panic("session: part of an atomic op failed after all had been checked")
+		}
+		if part.IsCounter() {
+			s.sums = append(s.sums, uint64(written.N))
+			res.Fence = s.sums[0]
 		}
 	}
 	return OK
@@ -49,24 +55,23 @@ func (s *Store) atomic(op *Op, res *Result) Status {
 
 // checkParts returns the first write that would fail, and why.
 func (s *Store) checkParts(op *Op) (int, Status) {
-	keys := make(map[string]bool, len(op.Keys))
-	for i, key := range op.Keys {
-		if keys[string(key)] {
+	ofCounter := make(map[string]bool, len(op.Keys))
+	for i, part := range op.Parts() {
+		if shared, repeated := ofCounter[string(part.Key)]; repeated && !(shared && part.IsCounter()) {
 			return i, RepeatedKey
 		}
-		keys[string(key)] = true
+		ofCounter[string(part.Key)] = part.IsCounter()
 	}
-	creates := 0
+	creates, tried := 0, trials{}
 	for i, part := range op.Parts() {
-		e := s.lookUpForWrite(part.Key)
-		status := s.admits(&e, part)
-		if status == OK && part.Labels.anyReserves() { // which would make one part depend on another
-			status = Revoked
+		var status Status
+		e, adds := s.lookUpForWrite(part.Key), part.Kind == Create
+		if part.IsCounter() {
+			adds, status = tried.try(s, e, part)
+		} else {
+			status = s.checkPart(&e, part)
 		}
-		if status == OK && part.Kind != Delete {
-			status = s.editLabels(&e, part)
-		}
-		if part.Kind == Create {
+		if adds {
 			creates++
 		}
 		if status == OK && s.sessions.len()+creates > MaxSessions {
@@ -79,8 +84,19 @@ func (s *Store) checkParts(op *Op) (int, Status) {
 	return 0, OK
 }
 
-// expand turns what is remembered of an Atomic op into its result.
-func (res *Result) expand(op *Op) {
+func (s *Store) checkPart(e *entry, part *Op) Status {
+	status := s.admits(e, part)
+	if status == OK && part.Labels.anyReserves() { // which would make one part depend on another
+		status = Revoked
+	}
+	if status == OK && part.Kind != Delete {
+		status = s.editLabels(e, part)
+	}
+	return status
+}
+
+// expand turns what is remembered of an Atomic op into its result. A counter has no version there, and its sum as its fence.
+func (res *Result) expand(op *Op, sums []uint64) {
 	if res.Status != OK {
 		res.N, res.Fence = int64(res.Fence), 0
 		return
@@ -89,6 +105,8 @@ func (res *Result) expand(op *Op) {
 		written := Session{Version: res.Version + uint64(i), Fence: part.Fence}
 		if part.Kind == Create || part.Kind == Handover {
 			written.Fence = written.Version
+		} else if part.IsCounter() {
+			written, sums = Session{Fence: sums[0]}, sums[1:]
 		}
 		res.Page = append(res.Page, written)
 	}

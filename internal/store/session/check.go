@@ -112,13 +112,13 @@ func (op *Op) suitsVerb() bool {
 	return false
 }
 
-// checkAtomic verifies that the parts are writes to sessions, and that Keys lists their keys.
+// checkAtomic verifies that the parts are writes to sessions or counters, and that Keys lists their keys.
 func (op *Op) checkAtomic() error {
 	var part Op
 	d := newDecoder(op.Value)
 	for _, key := range op.Keys {
 		d.fields(&part)
-		if d.Failed() || !part.Kind.MayBePart() || !slices.Equal(part.Key, key) {
+		if d.Failed() || !part.Kind.MayBePart() && !part.IsCounter() || !slices.Equal(part.Key, key) {
 			return errArguments
 		}
 		if err := part.check(); err != nil {

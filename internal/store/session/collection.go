@@ -21,10 +21,11 @@ const (
 	String Type = iota
 	Hash
 	List
+	Pool // see pool.go
 )
 
 // String returns the type's name in Redis.
-func (t Type) String() string { return [...]string{"string", "hash", "list"}[t] }
+func (t Type) String() string { return [...]string{"string", "hash", "list", "pool"}[t] }
 
 const lengthBytes = 4
 
@@ -49,6 +50,8 @@ func splitElements(elements [][]byte, value []byte) [][]byte {
 func (t Type) wellFormed(value []byte) bool {
 	if t == String {
 		return true
+	} else if t == Pool {
+		return isDefinition(value)
 	}
 	count := 0
 	for ; len(value) >= lengthBytes; count++ {

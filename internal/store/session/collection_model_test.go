@@ -53,6 +53,9 @@ func textsOf(value []byte) (texts []string) {
 
 // showValue gives a stored value the form that the model's has.
 func showValue(t Type, value []byte) string {
+	if t == Pool {
+		return ""
+	}
 	if t == String {
 		return string(value)
 	}

@@ -21,6 +21,7 @@
 //	held.go                     the births that wrong clocks have left in the future
 //	alias.go                    secondary keys that are unique across groups
 //	lookup.go                   aliases by which one group lists the sessions that have a tag's value
+//	pool.go, poolvalues.go      pools, whose values are aliases; poolindex.go and numberset.go find a free one
 //	put.go, tags.go             writes with no fence or of part of a session; tags with several values
 //	find.go, candidates.go      searches, and which rows of tagindex.go they look at
 //	localalias.go               reserving one in the write that adds it
@@ -30,7 +31,7 @@
 //	loss.go                     telling consumers of a restore or a recovery
 //	timers.go, owners.go        timers, and fencing a whole owner
 //	eventitems.go               all those in snapshots, parcels and backups
-//	watch.go, atomic.go         transactions
+//	watch.go, atomic.go         transactions; counters.go has the counters in one
 //	move.go, parcel.go          moving hash slots between groups; serves.go refuses the rest
 //	tenure.go                   where each hash slot has been, by which a client's write is judged
 //	view.go, loader.go          writing and loading snapshots

@@ -227,7 +227,10 @@ func (s *Store) loadSelection(it *Item) {
 func (op *Op) levelOfItems() (level int) {
 	_ = ReadItems(op.Value, func(it *Item) error { // the Load will fail too
 		if it.Kind == SelectionItem || it.Kind == FencedOwnerItem || it.Labels.hasTimers() {
-			level = EventsLevel
+			level = max(level, EventsLevel)
+		}
+		if it.Type == Pool {
+			level = PoolsLevel
 		}
 		return nil
 	})

@@ -91,7 +91,7 @@ func ReadItems(piece []byte, visit func(*Item) error) error {
 	for d := newDecoder(piece); d.More(); {
 		kind, ttl := d.Number(), d.Number()
 		it = Item{Kind: ItemKind(kind), TTL: time.Duration(ttl), Key: d.Bytes(), Owner: d.Bytes(), Labels: d.Bytes(), Value: d.Bytes()}
-		if typ := kind >> typeShift; typ <= uint64(List) && kind%(1<<typeShift) == uint64(SessionItem) {
+		if typ := kind >> typeShift; typ <= uint64(Pool) && kind%(1<<typeShift) == uint64(SessionItem) {
 			kind, it.Kind, it.Type = uint64(SessionItem), SessionItem, Type(typ)
 		}
 		switch {

@@ -73,6 +73,10 @@ func init() {
 		NoteRecoveries: {perform: (*Store).noteRecoveries, level: RecoveriesLevel},
 		RevokeMany:     {perform: (*Store).revokeMany, level: RecoveriesLevel},
 
+		CreatePool:   {perform: (*Store).createPool, check: (*Op).checkCreatePool, level: PoolsLevel, subject: oneKey, traits: adds},
+		TakeFromPool: {perform: (*Store).takeFromPool, check: (*Op).checkTake, level: PoolsLevel, subject: oneKey, traits: adds},
+		ReadPool:     {perform: (*Store).readPool, subject: oneKey},
+
 		Subscribe:   {perform: (*Store).subscribe, level: 1, subject: anchor, traits: limited},
 		Acknowledge: {perform: (*Store).acknowledge, level: 1, subject: anchor, traits: limited | byConsumer | frees},
 		Unsubscribe: {perform: (*Store).unsubscribe, level: 1, subject: anchor, traits: counts | frees},
@@ -122,7 +126,7 @@ func (k Kind) Anchored() bool { return kinds[k].subject == anchor }
 // ByConsumer reports whether ops of this kind are those that a consumer sends to follow the feed.
 func (k Kind) ByConsumer() bool { return k.has(byConsumer) }
 
-// MayBePart reports whether [Op.AddPart] takes writes of this kind.
+// MayBePart reports whether [Op.AddPart] takes every write of this kind. It takes counters too.
 func (k Kind) MayBePart() bool { return k.has(mayBePart) }
 
 // Adds reports whether a write of this kind may add a record even if it has no Value.

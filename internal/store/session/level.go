@@ -59,8 +59,10 @@ func (op *Op) Level() int {
 func (op *Op) levelOfContents() (level int) {
 	for _, piece := range op.Keys {
 		for d := newDecoder(piece); d.More(); {
-			if it := d.parcelItem(); it.kind == itemUntoldConsumer || it.kind == itemLostConsumers {
-				return LossesLevel
+			if it := d.parcelItem(); it.needsPoolsLevel() {
+				return PoolsLevel
+			} else if it.kind == itemUntoldConsumer || it.kind == itemLostConsumers {
+				level = LossesLevel
 			} else if level == 0 && (it.kind == itemHorizon || isEventItem(it.kind) || it.needsSearchLevel()) {
 				level = max(DatedIDsLevel, EventsLevel, SearchLevel)
 			}

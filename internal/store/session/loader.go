@@ -191,7 +191,7 @@ func (l *Loader) event(encoded []byte) error {
 
 func (l *Loader) record(t *table, p uint64, encoded []byte) error {
 	var r record
-	if !r.parseForeign(encoded) || p >= maxRows || max(r.version, r.fence) > l.store.counter || t != &l.store.sessions && r.deadline != 0 {
+	if !r.parseForeign(encoded) || p >= maxRows || max(r.version, r.fence) > l.store.counter || t != &l.store.sessions && !r.isSoundReservation() {
 		return errors.New("the record is malformed")
 	}
 	if _, taken := t.find(r.key); taken {

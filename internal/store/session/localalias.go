@@ -41,7 +41,7 @@ func (s *Store) admitsReservation(op *Op, alias []byte) Status {
 	case holder == nil && s.reservations.len()+len(s.reserving) >= MaxSessions:
 		return Full
 	case holder == nil:
-	case keyspace.HashSlot(holder) != hashSlot:
+	case keyspace.HashSlot(holder) != hashSlot, s.quarantineOf(alias) > 0, lookUp(&s.reservations, alias).deadline != 0:
 		return Revoked
 	case !s.hasHeir(holder, alias) && !s.lookUpForWrite(holder).labels.Has(Label{Kind: Alias, Name: alias}):
 	case op.Kind == Put: // whose ID must stay good for an attempt with tokens

@@ -21,6 +21,8 @@ type model struct {
 	sessions map[string]modelSession
 	replies  map[[2]string]modelReply
 	watches  []modelWatch
+
+	reservations map[string]modelReservation
 }
 
 type modelSession struct {
@@ -32,6 +34,7 @@ type modelSession struct {
 	typ  Type
 	hash map[string]string
 	list []string
+	pool modelPool
 }
 
 type modelReply struct {
@@ -55,6 +58,9 @@ func outcomeOf(kind Kind, res *Result) outcome {
 	if kind <= Delete || kind == Get {
 		o.Version, o.Fence = res.Version, res.Fence
 	}
+	if (kind == TakeFromPool || kind == Reserve) && res.Status == OK {
+		o.Version, o.Value = res.Version, string(res.Key)
+	}
 	for _, written := range res.Page {
 		o.Parts += fmt.Sprintln(written.Version, written.Fence)
 	}
@@ -71,6 +77,7 @@ func outcomeOf(kind Kind, res *Result) outcome {
 func (m *model) advance(by time.Duration) {
 	defer m.noticeChanges()()
 	m.now += by
+	m.endQuarantines()
 	maps.DeleteFunc(m.sessions, func(_ string, s modelSession) bool { return s.deadline != 0 && s.deadline <= m.now })
 	maps.DeleteFunc(m.replies, func(_ [2]string, r modelReply) bool {
 		return m.now >= (r.at + ReplyWindow + time.Second).Truncate(time.Second)
@@ -93,6 +100,9 @@ func (m *model) do(op Op) outcome {
 	if m.replies[id].arguments != fmt.Sprint(op) {
 		return outcome{Status: ReusedID}
 	}
+	if op.Kind == TakeFromPool && !m.keepsTake(op, m.replies[id].outcome) {
+		return outcome{Status: NotKept}
+	}
 	return m.replies[id].outcome
 }
 
@@ -102,6 +112,10 @@ func (m *model) perform(op Op) outcome {
 	switch {
 	case op.Kind == Count:
 		return outcome{N: int64(len(m.sessions))}
+	case op.Kind == Reserve || op.Kind == Release:
+		return m.onAlias(op)
+	case op.Kind == CreatePool || op.Kind == TakeFromPool || op.Kind == ReadPool:
+		return m.onPool(op, s, found)
 	case op.Kind == Edit || op.Kind == Inspect:
 		return m.applyVerb(op, s, found)
 	case s.typ != String && (fenced || op.Kind == Increment || op.Flags&OfType != 0):
@@ -228,6 +242,9 @@ func (m *model) setMany(pairs [][]byte) outcome {
 func (m *model) draw(t *rapid.T) Op {
 	if rapid.IntRange(0, 7).Draw(t, "atomic") == 7 {
 		return m.drawAtomic(t)
+	}
+	if rapid.IntRange(0, 3).Draw(t, "pool") == 3 {
+		return m.drawOnPool(t)
 	}
 	if rapid.IntRange(0, 2).Draw(t, "collection") == 2 {
 		return m.drawOf(t, Edit, Edit, Inspect)

@@ -83,7 +83,10 @@ func (s *Store) packNext(p *parcel) (work int) {
 		var r record
 		r.parse(t.at(at))
 		work += recordWeight + len(t.at(at)) + s.indexingWork(t.at(at))
-		if r.expired(p.since) {
+		if r.expired(p.since) && t == &s.reservations {
+			t.remove(at) // its quarantine is over
+			break
+		} else if r.expired(p.since) {
 			s.expire(at) // a read may have found it absent, so it must not come back
 			break
 		}
@@ -284,7 +287,7 @@ func CheckPiece(m *keyspace.Move, piece []byte) error {
 			return errors.New("the parcel describes hash slots that are not moving")
 		case it.kind != itemSession && it.kind != itemReservation:
 		case !r.parseForeign(it.bytes) || r.deadline > MaxTTL || max(r.version, r.fence) > greatestNumber,
-			it.kind == itemReservation && r.deadline != 0:
+			it.kind == itemReservation && !r.isSoundReservation():
 			return errors.New("a record in the parcel is malformed")
 		case !m.Has(keyspace.HashSlot(r.key)):
 			return fmt.Errorf("key %q is not in the hash slots that are moving", r.key)

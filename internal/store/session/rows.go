@@ -17,16 +17,19 @@ type row uint32
 // as one that applied the whole log.
 type rowSet struct {
 	words []uint64
-	full  int // words before this one have no free row
+	// full is the set of the words that have no free row, so a search takes one step for each factor of 64. It is nil until the first.
+	full *rowSet
 }
 
 func (set *rowSet) lowestFree() row {
-	for ; set.full < len(set.words); set.full++ {
-		if free := ^set.words[set.full]; free != 0 {
-			return row(set.full*64 + bits.TrailingZeros64(free))
-		}
+	if set == nil {
+		return 0
 	}
-	return row(len(set.words) * 64)
+	word := set.full.lowestFree()
+	if int(word) == len(set.words) {
+		return word * 64
+	}
+	return word*64 + row(bits.TrailingZeros64(^set.words[word]))
 }
 
 // next returns the first row in use at or after from.
@@ -44,11 +47,19 @@ func (set *rowSet) next(from row) (row, bool) {
 func (set *rowSet) add(p row) {
 	set.words = growTo(set.words, int(p/64))
 	set.words[p/64] |= 1 << (p % 64)
+	if ^set.words[p/64] == 0 {
+		if set.full == nil {
+			set.full = new(rowSet)
+		}
+		set.full.add(p / 64)
+	}
 }
 
 func (set *rowSet) remove(p row) {
+	if ^set.words[p/64] == 0 {
+		set.full.remove(p / 64)
+	}
 	set.words[p/64] &^= 1 << (p % 64)
-	set.full = min(set.full, int(p/64))
 }
 
 // growTo extends s with zeros until i is a valid index.

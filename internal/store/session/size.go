@@ -42,7 +42,7 @@ func (s *Store) Bytes() int64 {
 func (s *Store) ReplyBytes() int64 { return int64(s.replies.len) * replyBytes }
 
 func (t *table) memory() int64 {
-	return t.bytes + t.padding + int64(t.pagesInUse)*pageBytes + int64(t.count)*indexEntryBytes + t.tally.heirs.bytes + t.tags.postings*postingBytes
+	return t.bytes + t.padding + int64(t.pagesInUse)*pageBytes + int64(t.count)*indexEntryBytes + t.tally.heirs.bytes + t.tally.pools.bytes + t.tags.postings*postingBytes
 }
 
 // account adds a record of n bytes to the table's sizes or, with a sign of -1, takes it away.

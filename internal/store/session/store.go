@@ -77,6 +77,7 @@ type Store struct {
 	edited       []byte
 	search       search
 	digits       []byte
+	sums         []uint64 // of the last Atomic op's counters
 	collection   collection
 	recordsReply witness.Reply
 	prefetched   uint32 // a sum of what prefetch reads, so that the compiler cannot drop those reads
@@ -97,6 +98,7 @@ func (s *Store) Advance(to time.Duration) {
 	s.stepMoves()
 	s.fireDue(&s.timers.relative, s.now)
 	s.expireDue(expiriesPerAdvance * KeyWeight)
+	s.endQuarantines(quarantinesPerAdvance)
 	s.feed.enforceLimit(s.now)
 	s.forgetReplies(s.now-forgetGrace, forgetsPerAdvance)
 	s.sessions.reclaim(reclaimsPerAdvance)
@@ -131,10 +133,18 @@ func (s *Store) payForExpiries(op *Op) {
 	}
 }
 
-// NextExpiry returns the log time at which Advance next has a session to expire, or a timer to fire.
+// NextExpiry returns the log time at which Advance next has a session to expire, a timer to fire, or a quarantine to end.
 // It is not in the future while Advance has a backlog, whether of sessions to
 // expire or of memory to free, so that the leader keeps calling it in an idle group.
 func (s *Store) NextExpiry() (time.Duration, bool) {
+	at, due := s.nextExpiry()
+	if q, found := s.reservations.tally.pools.firstQuarantine(); found && (!due || q.until < at) {
+		return q.until, true
+	}
+	return at, due
+}
+
+func (s *Store) nextExpiry() (time.Duration, bool) {
 	next := &s.deadlines
 	if len(next.entries) == 0 || s.timers.relative.anyDue(next.entries[0].at) {
 		next = &s.timers.relative
@@ -236,7 +246,7 @@ func (s *Store) perform(next *decodedOp) *Result {
 		res.Status = notPerformed
 	}
 	if op.Kind == Atomic {
-		res.expand(op)
+		res.expand(op, s.sums)
 	}
 	return res
 }

@@ -7,7 +7,9 @@ import "example.com/muster/internal/store/keyspace"
 type tally struct {
 	ofReservations bool
 	counts         []int32 // nil until the first
-	heirs          heirs   // no mere hint, but it is kept in the same pass over the labels
+	// These are no mere hints, but are kept in the same pass. The counts leave out the pools' aliases, which have a sweeper of their own.
+	heirs heirs
+	pools poolIndex
 }
 
 func newReservations() table { return table{tally: tally{ofReservations: true}} }
@@ -16,11 +18,17 @@ func (t *tally) add(encoded []byte, delta int32) {
 	var r record
 	r.parse(encoded)
 	if t.ofReservations {
-		t.count(r.value, delta)
+		isPooled := t.pools.addReserved(&r, delta)
+		if !isPooled {
+			t.count(r.value, delta)
+		}
 	}
 	for l := range r.labels.All() {
 		if l.Kind == Alias {
-			t.count(l.Name, delta)
+			isPooled := t.pools.addCarried(l.Name, delta)
+			if !isPooled {
+				t.count(l.Name, delta)
+			}
 		}
 		if l.Inherited {
 			t.heirs.add(r.key, l.Name, delta)

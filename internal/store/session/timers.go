@@ -243,6 +243,9 @@ func (s *Store) readTimers(op *Op, res *Result) Status {
 func (op *Op) levelOfParts() (level int) {
 	for _, part := range op.Parts() {
 		level = max(level, part.Level())
+		if part.IsCounter() {
+			level = max(level, CountersLevel)
+		}
 	}
 	return level
 }

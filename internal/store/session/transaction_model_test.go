@@ -45,20 +45,28 @@ func (m *model) noticeChanges() func() {
 }
 
 func (m *model) atomic(op Op) (o outcome) {
-	for i, key := range op.Keys {
-		if slices.ContainsFunc(op.Keys[:i], func(earlier []byte) bool { return string(earlier) == string(key) }) {
+	var parts []Op
+	for i, part := range op.Parts() {
+		clashes := func(earlier Op) bool {
+			return string(earlier.Key) == string(part.Key) && !(earlier.IsCounter() && part.IsCounter())
+		}
+		if slices.ContainsFunc(parts, clashes) {
 			return outcome{Status: RepeatedKey, N: int64(i)}
 		}
+		parts = append(parts, *part)
 	}
 	trial := model{now: m.now, counter: m.counter, sessions: map[string]modelSession{}}
 	for key, s := range m.sessions {
-		s.tags = maps.Clone(s.tags)
+		s.tags, s.hash = maps.Clone(s.tags), maps.Clone(s.hash)
 		trial.sessions[key] = s
 	}
 	for i, part := range op.Parts() {
 		written := trial.perform(*part)
 		if written.Status != OK {
 			return outcome{Status: written.Status, N: int64(i)}
+		}
+		if part.IsCounter() {
+			written.Fence = uint64(written.N)
 		}
 		o.Parts += fmt.Sprintln(written.Version, written.Fence)
 	}
@@ -69,9 +77,20 @@ func (m *model) atomic(op Op) (o outcome) {
 func (m *model) drawAtomic(t *rapid.T) Op {
 	op := Op{Kind: Atomic, ID: []byte(rapid.SampledFrom([]string{"", "x", "y", "z"}).Draw(t, "id"))}
 	for range rapid.IntRange(1, 3).Draw(t, "parts") {
-		part := m.drawOf(t, Create, Update, Handover, Touch, Delete)
+		part := m.drawOf(t, Create, Update, Handover, Touch, Delete, Increment)
 		part.ID = nil
 		op.AddPart(&part)
+		if part.Kind != Increment {
+			continue
+		}
+		for range rapid.IntRange(0, 4).Draw(t, "counters") {
+			counter := Op{Kind: Increment, Key: []byte(rapid.SampledFrom([]string{"c", "n"}).Draw(t, "key")), Delta: rapid.Int64().Draw(t, "delta")}
+			if field := rapid.SampledFrom([]string{"", "up", "down"}).Draw(t, "field"); field != "" {
+				counter.Kind, counter.Fence, counter.Value = Edit, uint64(IncrementField), AppendElements(nil, []byte(field))
+				counter.Key = []byte(rapid.SampledFrom([]string{"h", "d"}).Draw(t, "hash"))
+			}
+			op.AddPart(&counter)
+		}
 	}
 	return op
 }

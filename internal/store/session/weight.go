@@ -53,6 +53,9 @@ func (op *Op) Weight(recordBytes func(key []byte) int) int {
 	case by == byParts:
 		for _, part := range op.Parts() {
 			weight += KeyWeight + 2*labelsWeight(part.Labels) // it is checked, and then made
+			if part.Kind == Edit {
+				weight += 2 * part.verbWeight(recordBytes(part.Key)+len(op.Value))
+			}
 		}
 	case by == byHeirs && len(op.Labels) > 0:
 		for alias := range op.Labels.All() {

@@ -26,8 +26,8 @@ func parseAtomic(commands map[string]*Command) func(*Call, *session.Op) {
 			part := Call{tickets: c.tickets, wall: c.wall, Args: c.Args[:count-1], isPart: true}
 			c.Args = c.Args[count-1:]
 			switch cmd := commands[string(c.Upper(name))]; {
-			case cmd == nil || !cmd.Kind.MayBePart():
-				part.Fail("ERR expected SESSION.CREATE, UPDATE, PATCH, HANDOVER, TOUCH or DELETE, not " + Quote(name))
+			case cmd == nil || !cmd.Kind.MayBePart() && cmd.Kind != session.Increment && cmd.Name != "HINCRBY":
+				part.Fail("ERR expected SESSION.CREATE, UPDATE, PATCH, HANDOVER, TOUCH or DELETE, or INCRBY or HINCRBY, not " + Quote(name))
 			case !part.More():
 				part.Fail("ERR its key is missing")
 			case part.ParseForOneHashSlot(cmd) != hashSlot:
@@ -59,7 +59,11 @@ func replyAtomic(e Encoder, res *session.Result, _ *Progress) {
 	case session.OK:
 		e.Array(len(res.Page))
 		for _, written := range res.Page {
-			replyWritten(e, &session.Result{Session: written}, nil)
+			if written.Version == 0 {
+				e.Integer(int64(written.Fence)) // a counter's sum
+			} else {
+				replyWritten(e, &session.Result{Session: written}, nil)
+			}
 		}
 	case session.ReusedID:
 		e.failed(res)

@@ -178,7 +178,7 @@ func parseScan(c *Call, op *session.Op) {
 
 // typeNamed returns a type that no key has, if Muster has none of this name.
 func typeNamed(name []byte) (t session.Type) {
-	for t <= session.List && !strings.EqualFold(t.String(), string(name)) {
+	for t <= session.Pool && !strings.EqualFold(t.String(), string(name)) {
 		t++
 	}
 	return t

@@ -88,6 +88,11 @@ func Commands() map[string]*Command {
 	op("SESSION.CARRIES", 3, "key alias", session.Get, parseCarries, replySucceeded)
 	op("SESSION.REVOKE", 4, "key alias token", session.Revoke, parseRevoke, replyRevoked)
 
+	// pools.go
+	op("POOL.CREATE", -4, "pool first last [QUARANTINE ms] [ID id]", session.CreatePool, parseCreatePool, replyPoolCreated)
+	op("POOL.TAKE", -3, "pool key [ID id]", session.TakeFromPool, parseTake, replyTaken)
+	op("POOL.INFO", 2, "pool", session.ReadPool, parsePool, replyPoolInfo)
+
 	// expired.go
 	op("EXPIRED.SUBSCRIBE", -3, "anchor consumer [ID id]", session.Subscribe, parseSubscribe, replyFeedOK)
 	op("EXPIRED.READ", -3, "anchor consumer [COUNT n]", session.Expired, parseFeedRead, replyFeed)

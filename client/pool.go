@@ -1,0 +1,171 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+// ErrPoolEmpty means that every value of a pool is in use, in quarantine, or has been taken or given up in the last seconds.
+var ErrPoolEmpty = errors.New("muster: the pool has no free value")
+
+// A Pool gives out the values of a range, such as IP addresses. A value belongs to the session that carries its
+// alias, and no two ever do. It returns to the pool by itself when that session ends, or if no session is given it.
+//
+//	address, err := pool.Take(ctx, key)
+//	store.Create(ctx, key, owner, PDU{IP: address.Value}, address.Option())
+type Pool struct {
+	client *Client
+	name   string
+}
+
+// Pool returns the pool with this name, which is a key. It sends nothing.
+func (c *Client) Pool(name string) Pool { return Pool{c, name} }
+
+// Create makes the pool, unless it exists just so. The error is ErrExists if it has another range or quarantine.
+// first and last are both integers, IPv4 addresses, or IPv6 prefixes of one length. A value that
+// has been given up goes to no other session for at least the quarantine.
+func (p Pool) Create(ctx context.Context, first, last string, quarantine time.Duration) error {
+	if quarantine < 0 {
+		return fmt.Errorf("%w: a quarantine cannot be negative", ErrRejected)
+	}
+	_, err := p.client.do(ctx, lasting, "POOL.CREATE", p.name, first, last, "QUARANTINE", milliseconds(quarantine), "ID", rand.Text())
+	return err
+}
+
+// Info returns how many values the pool has, and how many could be taken now. The error is ErrNotFound if there is no such pool.
+func (p Pool) Info(ctx context.Context) (size, free int64, _ error) {
+	reply, err := p.client.do(ctx, harmless, "POOL.INFO", p.name)
+	f := fieldsOf(reply, &err)
+	size, free = f.number(), f.number()
+	return size, free, err
+}
+
+// Alias returns the alias of a value, for [Store.Lookup]. Write the value as the pool does, which is as package netip does.
+func (p Pool) Alias(value string) string {
+	return string(keyspace.AppendPoolStem(nil, []byte(p.name))) + keyspace.PoolMark + value
+}
+
+// Taken is a pool's value that is reserved for the session with a key. It is that session's only once a write with its Option has succeeded.
+type Taken struct {
+	Key, Value, Alias string
+	token             string
+}
+
+// Option gives the value to a write's session, at no further round trip. After ten seconds the value may have
+// gone back to the pool. The write then reserves it again, or fails with [ErrAliasTaken] if another has taken it.
+func (t Taken) Option() Option { return func(w *write) { w.addAlias(*t.reservation()) } }
+
+func (t Taken) reservation() *reservation {
+	return &reservation{alias: t.Alias, key: t.Key, token: t.token, fromPool: true}
+}
+
+// Take reserves a free value for the session with this key. The error is [ErrPoolEmpty] if there is none, and ErrNotFound if there is no such pool.
+func (p Pool) Take(ctx context.Context, key string) (Taken, error) {
+	// A take whose outcome is unknown needs no settling, since its value goes back.
+	reply, err := p.client.do(ctx, minor, "POOL.TAKE", p.name, key, "ID", rand.Text())
+	if err == ErrNotFound { // a null, where a missing pool's error has words too
+		return Taken{}, ErrPoolEmpty
+	} else if err != nil && strings.Contains(err.Error(), "(APPLIED ") {
+		return p.Take(ctx, key)
+	}
+	f := fieldsOf(reply, &err)
+	t := Taken{Key: key, Value: f.text(), Alias: f.text(), token: f.text()}
+	if err != nil {
+		return Taken{}, err
+	}
+	p.client.guesses.remember(t.Alias, key)
+	return t, nil
+}
+
+// TakeAhead begins a [Pool.Take], and returns a function that waits for its outcome. Call it as soon as the
+// key is known, so that the take overlaps the other steps of an establishment. The outcome may be left unread.
+func (p Pool) TakeAhead(ctx context.Context, key string) (outcome func() (Taken, error)) {
+	var t Taken
+	var err error
+	var taking sync.WaitGroup
+	taking.Go(func() { t, err = p.Take(asSteps(ctx), key) })
+	return func() (Taken, error) {
+		taking.Wait()
+		return t, p.client.losses.report(ctx, err)
+	}
+}
+
+const (
+	// A value that is kept ready is reserved again after renewEvery, so that half of the fleet's grace is always left.
+	renewEvery = 5 * time.Second
+	// refillPause follows a take in the background that has failed.
+	refillPause = time.Second
+)
+
+// Ready has a few of a pool's values at hand. A reservation names its session, so this is
+// for a function that chooses its sessions' keys. Otherwise use [Pool.TakeAhead].
+type Ready struct {
+	pool   Pool
+	newKey func() string
+	values chan Taken
+}
+
+// KeepReady keeps up to n values taken, each for a key from newKey, until ctx ends or the client is closed.
+// They are not free for others meanwhile. newKey may be called concurrently, and must never repeat itself.
+func (p Pool) KeepReady(ctx context.Context, n int, newKey func() string) *Ready {
+	r := &Ready{p, newKey, make(chan Taken)}
+	ctx, cancel := context.WithCancel(ctx)
+	detach := context.AfterFunc(p.client.ctx, cancel)
+	context.AfterFunc(ctx, func() { detach() })
+	for range n {
+		go r.keepOne(asSteps(ctx))
+	}
+	return r
+}
+
+func (r *Ready) keepOne(ctx context.Context) {
+	for ctx.Err() == nil {
+		t, err := r.pool.Take(ctx, r.newKey())
+		if err == nil {
+			err = r.offer(ctx, t)
+		}
+		if err != nil {
+			_ = sleep(ctx, refillPause)
+		}
+	}
+}
+
+// offer returns nil once a caller has the value.
+func (r *Ready) offer(ctx context.Context, t Taken) (err error) {
+	for err == nil {
+		select {
+		case r.values <- t:
+			return nil
+		case <-time.After(renewEvery):
+			t.token, err = r.pool.client.reserve(ctx, t.reservation())
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// Take returns a value and the key that it is for, at once if one is ready. Otherwise it is [Pool.Take] with a new key.
+func (r *Ready) Take(ctx context.Context) (Taken, error) {
+	select {
+	case t := <-r.values:
+		return t, nil
+	default:
+	}
+	t, err := r.pool.Take(ctx, r.newKey())
+	if errors.Is(err, ErrPoolEmpty) { // the last may have come here meanwhile
+		select {
+		case t := <-r.values:
+			return t, nil
+		default:
+		}
+	}
+	return t, err
+}

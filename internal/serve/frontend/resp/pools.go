@@ -1,0 +1,78 @@
+package resp
+
+import (
+	"time"
+
+	"example.com/muster/internal/store/session"
+)
+
+func parsePool(c *Call, op *session.Op) {
+	op.Key = c.Word()
+	if err := session.CheckPoolName(op.Key); err != nil {
+		c.Fail(Failure("ERR " + err.Error()))
+	}
+}
+
+func parseCreatePool(c *Call, op *session.Op) {
+	parsePool(c, op)
+	first, last := c.Word(), c.Word()
+	var quarantine time.Duration
+	c.writeOptions(op, 0)
+	if c.Option("QUARANTINE") {
+		quarantine = time.Duration(c.Integer("a quarantine", 0, session.MaxTTL.Milliseconds())) * time.Millisecond
+	}
+	if op.ID == nil {
+		c.writeOptions(op, 0)
+	}
+	var err error
+	op.Value, err = session.DefinePool(first, last, quarantine)
+	if err != nil {
+		c.Fail(Failure("ERR " + err.Error()))
+	}
+}
+
+func parseTake(c *Call, op *session.Op) {
+	parsePool(c, op)
+	op.Value = c.Key()
+	c.writeOptions(op, 0)
+}
+
+// poolFailed is [Encoder.failed] for a command on a pool.
+func (e Encoder) poolFailed(res *session.Result) bool {
+	switch res.Status {
+	case session.NotFound:
+		e.Fail("NOTFOUND no pool has this name: make it with POOL.CREATE")
+	case session.Exists:
+		e.Fail("EXISTS a pool has this name already, with another range or quarantine: to change it, DEL it first, which frees no value")
+	default:
+		return e.failed(res)
+	}
+	return true
+}
+
+func replyPoolCreated(e Encoder, res *session.Result, _ *Progress) {
+	if !e.poolFailed(res) {
+		e.Simple("OK")
+	}
+}
+
+func replyTaken(e Encoder, res *session.Result, _ *Progress) {
+	switch {
+	case e.poolFailed(res):
+	case res.Version == 0:
+		e.Null()
+	default:
+		e.Array(3)
+		e.Bulk(session.PoolValueOf(res.Key))
+		e.Bulk(res.Key)
+		e.token(&res.Session)
+	}
+}
+
+func replyPoolInfo(e Encoder, res *session.Result, _ *Progress) {
+	if !e.poolFailed(res) {
+		e.Array(2)
+		e.Integer(int64(res.Cursor))
+		e.Integer(res.N)
+	}
+}

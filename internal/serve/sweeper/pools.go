@@ -1,0 +1,202 @@
+package sweeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/internal/store/session"
+)
+
+// A pool's value must be free again within a minute, and a pool may have millions in use, which are too many to ask about one
+// by one. So a sweep lists the values that are reserved, strikes out those that each group lists as carried, at a byte or two for
+// each, and takes the usual steps for the rest. It keeps nothing from one sweep to the next, so a new leader needs nothing from the last.
+
+const (
+	// poolGrace is the time that a taker is given to use its value. It may take one ahead of need.
+	poolGrace = 10 * time.Second
+	// A sweep follows the last after restPerListing times as long as that one's listings took, within these bounds.
+	shortestPoolRest, longestPoolRest = 4 * time.Second, 20 * time.Second
+	restPerListing                    = 10
+	// maxPages is more than any group's listing has.
+	maxPages = 1 << 17
+	// suspectsAtOnce are looked up together.
+	suspectsAtOnce = 8 * pipelineSize
+)
+
+// suspects are the values that may be unused: for each space, bitmaps of 64 numbers.
+type suspects map[session.PoolSpace]map[uint64]uint64
+
+func (su suspects) add(page []byte) error {
+	return session.ReadPoolValues(page, func(space session.PoolSpace) func(uint64) {
+		if su[space] == nil {
+			su[space] = map[uint64]uint64{}
+		}
+		bitmaps := su[space]
+		return func(number uint64) { bitmaps[number/64] |= 1 << (number % 64) }
+	})
+}
+
+func (su suspects) strike(page []byte) error {
+	return session.ReadPoolValues(page, func(space session.PoolSpace) func(uint64) {
+		bitmaps := su[space]
+		return func(number uint64) {
+			if bitmap := bitmaps[number/64]; bitmap != 0 {
+				bitmaps[number/64] = bitmap &^ (1 << (number % 64))
+			}
+		}
+	})
+}
+
+// batches yields them, with only their aliases set.
+func (su suspects) batches(yield func([]reservation) bool) {
+	var batch []reservation
+	for space, bitmaps := range su {
+		for block, bitmap := range bitmaps {
+			for ; bitmap != 0; bitmap &= bitmap - 1 {
+				batch = append(batch, reservation{alias: space.Alias(block*64 + uint64(bits.TrailingZeros64(bitmap)))})
+			}
+			if len(batch) >= suspectsAtOnce {
+				if !yield(batch) {
+					return
+				}
+				batch = nil
+			}
+		}
+	}
+	yield(batch)
+}
+
+func (s *sweeper) runPools(ctx context.Context) {
+	defer s.keep(nil)
+	s.ages.longer = poolGrace - grace
+	for rest := shortestPoolRest; sleep(ctx, rest) == nil; {
+		listing, err := s.sweepPools(ctx)
+		rest = min(max(restPerListing*listing, shortestPoolRest), longestPoolRest)
+		if err != nil && ctx.Err() == nil {
+			s.Log.Info("some unused values of pools could not be freed, and will be tried again", "error", err)
+			rest = shortestPoolRest
+		} else if len(s.kept) == 0 && s.Leads != nil {
+			select {
+			case <-s.Leads:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// sweepPools returns how long its listings took. It carries on past a group that is down.
+func (s *sweeper) sweepPools(ctx context.Context) (listing time.Duration, _ error) {
+	began, owners := time.Now(), s.Routes().Keyspace
+	holders, counter := map[int]bool{}, uint64(0)
+	leads := s.Store(func(store *session.Store) {
+		counter = store.Counter()
+		store.PoolHolders(func(hashSlot int) { holders[owners.Owner(hashSlot)] = true })
+	})
+	if !leads {
+		s.ages = ages{longer: s.ages.longer} // the counter may go back in a recovery
+		return 0, s.keep(nil)
+	}
+	s.ages.saw(counter, time.Now())
+	if len(holders) == 0 {
+		return 0, s.keep(nil)
+	}
+	if err := s.keep(append(slices.Collect(maps.Keys(holders)), s.Group)); err != nil {
+		return 0, err
+	}
+	unused := suspects{}
+	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
+		var page []byte
+		leads := s.Store(func(store *session.Store) { page, cursor = store.ReservedPoolValues(cursor) })
+		if !leads {
+			return 0, nil
+		}
+		if err := unused.add(page); err != nil {
+			return 0, err
+		}
+	}
+	failure := s.strikeCarried(ctx, unused, holders)
+	listing = time.Since(began)
+	for batch := range unused.batches {
+		if ctx.Err() != nil || s.kept[s.Group] == nil {
+			break
+		}
+		failure = cmp.Or(failure, s.freeSuspects(ctx, batch, holders))
+	}
+	return listing, failure
+}
+
+// strikeCarried asks each group which values it carries. Those that do not say are taken out of groups.
+func (s *sweeper) strikeCarried(ctx context.Context, unused suspects, groups map[int]bool) error {
+	var mu sync.Mutex
+	return s.inEach(groups, func(group int) error {
+		for cursor, pages := "", 0; pages == 0 || cursor != ""; pages++ {
+			reply, err := s.kept[group].Do(ctx, "POOL.CARRIED", s.Group, cursor).StringSlice()
+			if err != nil || len(reply) != 2 || pages > maxPages {
+				return cmp.Or(err, errNotAPage)
+			}
+			mu.Lock()
+			cursor, err = reply[0], unused.strike([]byte(reply[1]))
+			mu.Unlock()
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// inEach takes a step for some groups at once. One for which it fails is left out of the rest of the sweep,
+// since each further step would wait as long, and is dialled afresh for the next, with the latest credentials.
+func (s *sweeper) inEach(groups map[int]bool, step func(group int) error) error {
+	const atOnce = 64
+	var steps errgroup.Group
+	steps.SetLimit(atOnce)
+	numbers, failures := slices.Collect(maps.Keys(groups)), make([]error, len(groups))
+	for i, group := range numbers {
+		steps.Go(func() error {
+			failures[i] = step(group)
+			return nil
+		})
+	}
+	steps.Wait()
+	var first error
+	for i, group := range numbers {
+		if failures[i] != nil {
+			first = cmp.Or(first, fmt.Errorf("group %d: %w", group, failures[i]))
+			s.kept[group].Close()
+			delete(s.kept, group)
+			delete(groups, group)
+		}
+	}
+	return first
+}
+
+// freeSuspects frees those that are unused and past their grace, if they are for the sessions of some groups.
+func (s *sweeper) freeSuspects(ctx context.Context, batch []reservation, groups map[int]bool) error {
+	owners, byGroup := s.Routes().Keyspace, map[int][]reservation{}
+	for part := range slices.Chunk(batch, pipelineSize) {
+		found, err := ask(ctx, s.kept[s.Group], part, func(r reservation) []any { return []any{"ALIAS.GET", r.alias} })
+		if err != nil {
+			return errors.Join(err, s.keep(nil))
+		}
+		for i, r := range part {
+			if fields, _ := found[i].([]any); len(fields) == 2 {
+				r.key, r.token = fmt.Sprint(fields[0]), fmt.Sprint(fields[1])
+				if s.ages.old(r.token) {
+					group := owners.OwnerOfKey([]byte(r.key))
+					byGroup[group] = append(byGroup[group], r)
+				}
+			}
+		}
+	}
+	return s.inEach(groups, func(group int) error { return s.visit(ctx, group, byGroup[group], pipelineSize) })
+}
