@@ -173,8 +173,8 @@ func outOfTime(ctx context.Context) bool {
 func (r *Record) lifeOfID() float64 { return r.idWindow()*5/6 - 10 - 1 }
 
 // mayGiveUp reports whether a patient call has waited as long as the client promises to: a quarter of its time if its group is overloaded.
-func mayGiveUp(ctx context.Context, err error, waited float64) bool {
-	return waited >= rec.lifeOfID() || outOfTime(ctx) || errors.Is(err, client.ErrOverloaded) && waited >= rec.lifeOfID()/4
+func mayGiveUp(ctx context.Context, err error, from float64, tap *shedTap) bool {
+	return now()-from >= rec.lifeOfID() || outOfTime(ctx) || errors.Is(err, client.ErrOverloaded) && tap.excuses(from)
 }
 
 // A Doubt is one call that ended in ErrUnknown. First is when its write was first tried.

@@ -251,10 +251,13 @@ func listBetweenWrites(c *program) {
 	l.record(prefix, keys, found)
 }
 
-// listAndFenceSlowly is a user with prefixes whose slow listings, and whose fences, may fail only for lack of time.
+// listAndFenceSlowly is a user with prefixes whose slow listings, and whose fences, may fail only for lack of time, or in an overload.
 func listAndFenceSlowly() (step func()) {
 	const sessions = 90
-	c, name, turn := dial(client.Options{}), fmt.Sprint("a:tenant", serials.Add(1), ":"), 0
+	tap := &shedTap{}
+	c, err := dialTapped(client.Options{}, tap)
+	must(err)
+	name, turn := fmt.Sprint("a:tenant", serials.Add(1), ":"), 0
 	ctx, cancel := patiently()
 	defer cancel()
 	batch := client.Bytes(c).Batch()
@@ -278,7 +281,7 @@ func listAndFenceSlowly() (step func()) {
 			sleep(gap)
 			asked = now()
 		}
-		if expect(p(72, 280), err == nil || mayGiveUp(ctx, err, now()-asked), "a slow listing failed after a wait of %.1f s: %v", now()-asked, err); err == nil {
+		if expect(p(72, 280), err == nil || mayGiveUp(ctx, err, asked, tap), "a slow listing failed after a wait of %.1f s: %v", now()-asked, err); err == nil {
 			l.record(name, sessions, found)
 		}
 		for range 10 {
@@ -286,7 +289,7 @@ func listAndFenceSlowly() (step func()) {
 				ctx, cancel := patiently()
 				from := now()
 				_, err := c.FenceOwner(ctx, fmt.Sprint(name, turn), client.Fencing{Heirs: []string{fmt.Sprint(name, turn+1)}, TTL: 20 * time.Second})
-				expect(p(144, 281), err == nil || mayGiveUp(ctx, err, now()-from), "FenceOwner failed after %.1f s, with time left: %v", now()-from, err)
+				expect(p(144, 281), err == nil || mayGiveUp(ctx, err, from, tap), "FenceOwner failed after %.1f s, with time left: %v", now()-from, err)
 				done = err == nil
 				cancel()
 			}
