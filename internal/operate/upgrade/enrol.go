@@ -116,6 +116,11 @@ func (u *Upgrade) formWitnesses(ctx context.Context) error {
 
 func (u *Upgrade) awaitWitnesses(ctx context.Context) error {
 	return u.Until(ctx, "the witnesses", func(ctx context.Context) error {
+		// An earlier run may have ended before it sent the change. Witnesses that share the voters' hosts do not start without it.
+		unaware := u.checkVotersKnowWitnesses(ctx)
+		if unaware != nil && u.Config.Bundle() != nil {
+			bundles.NewExchange(u.Config, "").Spread(ctx)
+		}
 		witnesses := u.Look(ctx, u.Config.WitnessGroups()...)
 		if _, err := recovery.FormNewWitnesses(ctx, u.Client, witnesses, nil); err != nil {
 			return admin.Permanent(err)
@@ -128,18 +133,20 @@ func (u *Upgrade) awaitWitnesses(ctx context.Context) error {
 				return fmt.Errorf("%s is %s", witness.GroupName(w.Number), w.Health)
 			}
 		}
-		for _, g := range u.look(ctx) {
-			for _, p := range g.Slots {
-				if p.Runs() && len(p.Status.WitnessLinks) == 0 {
-					if u.Config.Bundle() != nil { // an earlier run may have ended before it sent the change
-						bundles.NewExchange(u.Config, "").Spread(ctx)
-					}
-					return fmt.Errorf("the voter at %s has yet to read the fleet.toml that names them", p.Addr)
-				}
+		return unaware
+	})
+}
+
+// checkVotersKnowWitnesses returns an error if one that runs does not.
+func (u *Upgrade) checkVotersKnowWitnesses(ctx context.Context) error {
+	for _, g := range u.look(ctx) {
+		for _, p := range g.Slots {
+			if p.Runs() && len(p.Status.WitnessLinks) == 0 {
+				return fmt.Errorf("the voter at %s has yet to read the fleet.toml that names them", p.Addr)
 			}
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // enrol returns once every record of each group has had a note. It passes over those that were never formed.
