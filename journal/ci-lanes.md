@@ -50,6 +50,7 @@ These changes came with it, and none was timed alone.
 
 - [A repair of aliases missed hash slots](bugs/a-repair-misses-hash-slots-that-move-while-it-looks.md), which was a wrong answer.
 - A `migrate` that was killed between writing `fleet.toml` and sending it waited in vain when it was run again. It now sends the files while a voter lacks them (`TestAMigrationSendsTheFilesThatAnEarlierRunCouldNot`).
+  A second reader found that it first waited for the witnesses, which on shared hosts start only with those files. It now sends first (`TestAMigrationSendsTheFilesToHostsThatItsWitnessesShare`).
 - [The gate for laggards](bugs/a-restart-beside-laggards-stops-a-group.md) needlessly held up moves of hash slots.
 - The manual's steps for `migrate` on Kubernetes once hung after `kubectl delete pod` had named every pod, and before `migrate` had printed anything. The likely cause is that it waited for a pod which its StatefulSet had made again. The steps now scale the sets to zero and back.
 
