@@ -7,3 +7,5 @@ Three tests required that a file win unasked after the records had moved on to a
 - `TestARollbackAcrossAShrinkKeepsTheRetiredGroupsSessionsAndAHealthyGroupsLaterWrites`, which now runs the printed command.
 
 Each now requires that the plan offer that file and no other, and names it. The faults, seeds and checks of the sessions are as before.
+
+A second reader (a model) found them as strict: each still checks the same sessions, and now also checks what the plan offers.
