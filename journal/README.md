@@ -133,6 +133,7 @@ and for [each series of runs](runs).
 - [large-values](large-values.md): Large values, and the pace of checkpoints
 - [load-generator](load-generator.md): The load generator
 - [many-clients](many-clients.md): Costs that grow with groups times clients
+- [near-witnesses](near-witnesses.md): The near witness
 - [peak](peak.md): The last milliseconds at the peak
 - [peers](peers.md): Peers on equal terms, and the rows of the benchmark
 - [round-costs](round-costs.md): What a round costs

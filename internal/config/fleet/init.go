@@ -108,6 +108,9 @@ func (o Options) Draft(dir string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.Voters == nil && !x.Exists() {
+		c.numberBesideWitnesses(cmp.Or(o.BasePort, DefaultBasePort))
+	}
 	return c, c.CheckFenced()
 }
 

@@ -76,11 +76,3 @@ func (c *Config) witnessLead(w int) (zones []string) {
 	}
 	return zones
 }
-
-// NearWitnesses returns those of a group's witnesses that should be led from a zone. It returns none in a fleet without homes.
-func (c *Config) NearWitnesses(group int, zone string) []int {
-	return slices.DeleteFunc(c.WitnessesOf(group), func(w int) bool {
-		leader := c.Addr(witness.Group(w), c.Preference(witness.Group(w))[0])
-		return len(c.KeyHomes) == 0 || c.HostAt(leader).Zone != zone
-	})
-}
