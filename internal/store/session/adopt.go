@@ -104,7 +104,7 @@ func (s *Store) takeBackHistory(p *parcel) {
 func (s *Store) removeRows(chosen func(hashSlot int) bool) (found bool) {
 	for _, t := range []*table{&s.sessions, &s.reservations} {
 		for at, more := t.used.next(0); more; at, more = t.used.next(at + 1) {
-			if chosen(int(t.hashSlots[at])) {
+			if chosen(t.hashSlot(at)) {
 				s.removeRow(t, at)
 				found = true
 			}
@@ -168,19 +168,19 @@ func (ms *moves) keep(k *keyspace.Keep) keyspace.Stage {
 // Holding returns the group's account of its hash slots. It looks at every session.
 func (s *Store) Holding(group int) *keyspace.Holding {
 	ms := &s.moves
-	h := &keyspace.Holding{Group: group, Deed: ms.deed, Sessions: map[int]int{}, Bytes: map[int]int64{}, Events: len(s.feed.events)}
+	h := &keyspace.Holding{Group: group, Deed: ms.deed, Sessions: map[int]int{}, Bytes: map[int]int64{}, Events: s.feed.events.len}
 	if ms.ownership != nil {
 		h.Moved, h.Moves = ms.ownership.Map.Moved(), slices.Clone(ms.ownership.Frozen)
 	}
 	for at, more := s.sessions.used.next(0); more; at, more = s.sessions.used.next(at + 1) {
-		hashSlot := int(s.sessions.hashSlots[at])
+		hashSlot := s.sessions.hashSlot(at)
 		h.Sessions[hashSlot]++
 		var r record
 		r.parse(s.sessions.at(at))
 		h.Bytes[hashSlot] += int64(len(s.sessions.at(at))) + indexEntryBytes + pageBytes/pageSize + postingsBytes(r.key, r.labels)
 	}
 	for at, more := s.reservations.used.next(0); more; at, more = s.reservations.used.next(at + 1) {
-		h.Bytes[int(s.reservations.hashSlots[at])] += int64(len(s.reservations.at(at))) + indexEntryBytes + pageBytes/pageSize
+		h.Bytes[s.reservations.hashSlot(at)] += int64(len(s.reservations.at(at))) + indexEntryBytes + pageBytes/pageSize
 	}
 	for _, p := range ms.outgoing {
 		for _, piece := range p.pieces {

@@ -60,22 +60,23 @@ func (s *Store) eventsHead() (items [][]byte) {
 
 // savedEvents are the events that a View has yet to write, by feed.
 type savedEvents struct {
-	feeds [][][]byte
+	feeds []list[[]byte]
 	next  int
 }
 
 func (sv *selective) save() (saved savedEvents) {
 	for _, f := range sv.feeds {
-		saved.feeds = append(saved.feeds, slices.Clone(f.events))
+		saved.feeds = append(saved.feeds, f.events.clone())
 	}
 	return saved
 }
 
 func (se *savedEvents) appendNext(buf []byte) (_ []byte, ok bool) {
 	for ; se.next < len(se.feeds); se.next++ {
-		if events := se.feeds[se.next]; len(events) > 0 {
-			se.feeds[se.next] = events[1:]
-			return appendEventItem(buf, itemSelectedEvent, uint64(se.next), events[0]), true
+		if events := &se.feeds[se.next]; events.len > 0 {
+			buf = appendEventItem(buf, itemSelectedEvent, uint64(se.next), *events.at(0))
+			events.dropFirst()
+			return buf, true
 		}
 	}
 	return buf, false
@@ -140,12 +141,13 @@ func (s *Store) packEvents(p *parcel) (work int, done bool) {
 			c.cursor = f.first
 		}
 		for f.swept = max(f.swept, f.first); f.swept < f.end() && work < pieceBytes; f.swept++ {
-			encoded := &f.events[f.swept-f.first]
-			event, record := CutEvent(*encoded)
+			encoded := f.event(f.swept)
+			event, record := CutEvent(encoded)
 			work += lookWeight
 			if event.Kind == gap && event.Count > 0 && emptied || event.Kind != gap && p.move.Has(keyspace.HashSlot(keyOf(record))) {
-				pack(*encoded)
-				f.bytes, *encoded = f.bytes-int64(len(*encoded)), nil
+				pack(encoded)
+				f.bytes -= int64(len(encoded))
+				f.events.set(int(f.swept-f.first), nil)
 			}
 		}
 		f.skipMoved()
@@ -196,7 +198,7 @@ func (ms *moves) isLeaving(key []byte) bool {
 // inTransit reports whether a session must neither expire nor fire a timer yet. In a target, its earlier events are further on in the parcel.
 func (s *Store) inTransit(at row) bool {
 	return s.awaitsPacking(at) || len(s.selective.feeds) > 0 && slices.ContainsFunc(s.moves.incoming, func(p *parcel) bool {
-		return p.phase == unpacking && p.move.Has(int(s.sessions.hashSlots[at]))
+		return p.phase == unpacking && p.move.Has(s.sessions.hashSlot(at))
 	})
 }
 
@@ -218,7 +220,7 @@ func (s *Store) groupItems() (items []Item) {
 
 // loadSelection subscribes a consumer in a restore, which has lost its unread events.
 func (s *Store) loadSelection(it *Item) {
-	if f := s.adoptSelection(it.Key, parseSelection(it.Value)); len(f.events) == 0 { // as it is below LossesLevel
+	if f := s.adoptSelection(it.Key, parseSelection(it.Value)); f.events.len == 0 { // as it is below LossesLevel
 		f.pushGap(it.Key, s.now)
 	}
 }

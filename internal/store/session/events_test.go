@@ -82,8 +82,8 @@ func TestAnAbsoluteTimerGoesOnlyByLoggedDates(t *testing.T) {
 	}
 	do(s, *DateOp(5 * time.Hour))
 	expectEvents(t, s, "tick*60, expired")
-	if _, any := s.NextDate(); any || s.Len() != 0 || len(s.feed.events) != 1 {
-		t.Errorf("it leaves %d sessions, and %d expiries", s.Len(), len(s.feed.events))
+	if _, any := s.NextDate(); any || s.Len() != 0 || s.feed.events.len != 1 {
+		t.Errorf("it leaves %d sessions, and %d expiries", s.Len(), s.feed.events.len)
 	}
 }
 

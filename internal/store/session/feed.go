@@ -29,8 +29,8 @@ const (
 type feed struct {
 	// events never change. Each is an encoded record, which follows an Event if the feed has a selection.
 	// One that has left in a parcel is empty.
-	events    [][]byte
-	first     uint64 // the number of events[0]
+	events    list[[]byte]
+	first     uint64 // the number of the first
 	bytes     int64
 	consumers []consumer
 	// subscriptions is the number of the last Subscribe op that was Versioned.
@@ -56,7 +56,9 @@ type consumer struct {
 // version identifies the consumer's latest subscription, and is never zero.
 func (c *consumer) version() uint64 { return c.subscription + 1 }
 
-func (f *feed) end() uint64 { return f.first + uint64(len(f.events)) }
+func (f *feed) end() uint64 { return f.first + uint64(f.events.len) }
+
+func (f *feed) event(number uint64) []byte { return *f.events.at(int(number - f.first)) }
 
 func (f *feed) find(name []byte) int {
 	return slices.IndexFunc(f.consumers, func(c consumer) bool { return c.name == string(name) })
@@ -75,7 +77,7 @@ func (f *feed) add(encoded []byte, now time.Duration) {
 }
 
 func (f *feed) push(encoded []byte) {
-	f.events = append(f.events, encoded)
+	f.events.push(encoded)
 	f.bytes += int64(len(encoded) + eventOverhead)
 }
 
@@ -93,20 +95,16 @@ func (f *feed) enforceLimit(now time.Duration) {
 	}
 	var r record
 	for ; f.bytes > MaxFeedBytes; f.dropFirst() {
-		if f.first >= needed && r.parse(f.events[0]) && now-r.deadline < MaxEventAge {
+		if f.first >= needed && r.parse(f.event(f.first)) && now-r.deadline < MaxEventAge {
 			return
 		}
 	}
 }
 
 func (f *feed) dropFirst() {
-	f.bytes -= int64(len(f.events[0]) + eventOverhead)
-	f.events[0] = nil
-	f.events = f.events[1:]
+	f.bytes -= int64(len(f.event(f.first)) + eventOverhead)
+	f.events.dropFirst()
 	f.first++
-	if len(f.events) == 0 {
-		f.events = nil // or the array of a mass expiry would stay
-	}
 }
 
 // trim drops the events that every consumer has acknowledged.
@@ -248,7 +246,7 @@ func (f *feed) read(op *Op, now time.Duration, ms *moves, res *Result) Status {
 	limit := min(max(op.Limit, 1), MaxPage)
 	end := min(f.end(), res.Cursor+MaxPage)
 	for size := 0; res.Cursor < end && size <= maxPageBytes && len(res.Page) < limit; res.Cursor++ {
-		encoded := f.events[res.Cursor-f.first]
+		encoded := f.event(res.Cursor)
 		event, rest := Event{Kind: TimedOut}, encoded
 		if f.selection != nil {
 			event, rest = CutEvent(encoded)

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"slices"
 	"time"
 )
 
@@ -53,13 +52,18 @@ func (r *record) isGap() bool { return r.version == 0 }
 // hasExpiries reports whether the feed of expiries holds anything but gaps.
 func (f *feed) hasExpiries() bool {
 	var r record
-	return slices.ContainsFunc(f.events, func(encoded []byte) bool { return !r.parse(encoded) || !r.isGap() })
+	for _, encoded := range f.events.all() {
+		if !r.parse(encoded) || !r.isGap() {
+			return true
+		}
+	}
+	return false
 }
 
 // untold returns the consumer of each gap in the feed of expiries that has yet to be acknowledged.
 func (f *feed) untold() (names []string) {
 	var r record
-	for n, encoded := range f.events {
+	for n, encoded := range f.events.all() {
 		if !r.parse(encoded) || !r.isGap() {
 			continue
 		}

@@ -144,8 +144,8 @@ func TestAGapLeavesWithAGroupsLastHashSlots(t *testing.T) {
 				t.Errorf("in the target, %q gets status %d and %d missed, and not %d", name, page.Status, page.N, want)
 			}
 		}
-		if f := &source.feed; len(f.consumers)+len(f.events) > 0 {
-			t.Errorf("the source keeps %d consumers and %d gaps", len(f.consumers), len(f.events))
+		if f := &source.feed; len(f.consumers)+f.events.len > 0 {
+			t.Errorf("the source keeps %d consumers and %d gaps", len(f.consumers), f.events.len)
 		}
 	}
 }

@@ -99,8 +99,8 @@ func TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot(t *testing.T) {
 	source.Advance(time.Second)
 	do(source, *MoveOp(Freeze, m))
 	deliver(t, m, &source, &target, func(**Store) {})
-	if arrived := target.sessions.len() + len(target.feed.events); len(source.feed.events) != overdue || arrived != frozen {
-		t.Errorf("[expiry] %d sessions expired in the source, and %d arrived", len(source.feed.events), arrived)
+	if arrived := target.sessions.len() + target.feed.events.len; source.feed.events.len != overdue || arrived != frozen {
+		t.Errorf("[expiry] %d sessions expired in the source, and %d arrived", source.feed.events.len, arrived)
 	}
 }
 

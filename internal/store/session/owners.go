@@ -212,7 +212,7 @@ func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (curs
 	var saved Result
 	p, more := t.used.next(from)
 	for ; more && work < takeOverWork && !(paced && count > 0); p, more = t.used.next(p + 1) {
-		e, hashSlot, size := entry{row: p, found: true}, int(t.hashSlots[p]), len(t.at(p))
+		e, hashSlot, size := entry{row: p, found: true}, t.hashSlot(p), len(t.at(p))
 		e.parse(t.at(p))
 		work += lookWeight
 		if bytes.Equal(e.owner, owner) && hasAnyPrefix(e.key, prefixes) && !e.expired(s.now) && s.moves.servesHashSlot(hashSlot) {

@@ -77,7 +77,7 @@ func (s *Store) packNext(p *parcel) (work int) {
 			break
 		}
 		p.row, work = at+1, work+rowWeight
-		if hashSlot := int(t.hashSlots[at]); s.moves.ownership.Serves(hashSlot) || !p.move.Has(hashSlot) {
+		if hashSlot := t.hashSlot(at); s.moves.ownership.Serves(hashSlot) || !p.move.Has(hashSlot) {
 			continue
 		}
 		var r record
@@ -128,7 +128,7 @@ func (s *Store) forgetReplies(now time.Duration, limit int) {
 // awaitsPacking reports whether a session is in a frozen hash slot. Its time stands still.
 func (s *Store) awaitsPacking(at row) bool {
 	return len(s.moves.outgoing) > 0 && slices.ContainsFunc(s.moves.outgoing, func(p *parcel) bool {
-		return p.packing() && p.move.Has(int(s.sessions.hashSlots[at]))
+		return p.packing() && p.move.Has(s.sessions.hashSlot(at))
 	})
 }
 

@@ -103,7 +103,7 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 		}
 		effort += q.effort(&r, op)
 		switch {
-		case r.expired(s.now) || !r.matches(op) || !q.matches(&r, op) || !s.moves.servesHashSlot(int(t.hashSlots[p])):
+		case r.expired(s.now) || !r.matches(op) || !q.matches(&r, op) || !s.moves.servesHashSlot(t.hashSlot(p)):
 		case counts:
 			res.N++
 		default:

@@ -57,6 +57,13 @@ func keyOf(encoded []byte) []byte {
 	return d.Bytes()
 }
 
+func deadlineOf(encoded []byte) time.Duration {
+	d := newDecoder(encoded)
+	d.Bytes()      // key
+	d.Fixed(2 * 8) // version and fence
+	return time.Duration(d.Uint64())
+}
+
 func labelsOf(encoded []byte) Labels {
 	d := newDecoder(encoded)
 	d.Bytes()      // key

@@ -110,7 +110,7 @@ func (s *Store) announce(event Event, p row) {
 			*form = appendRecord(event.appendTo(make([]byte, 0, size)), &shown)
 			s.hiddenWork += int64(max(0, size-smallRecord))
 		}
-		if len(f.events) == 0 {
+		if f.events.len == 0 {
 			s.keepLive(f)
 		}
 		f.push(*form)
@@ -164,7 +164,7 @@ func (sv *selective) enforceBudget() {
 		// A little extra goes, so that the feeds need not be compared for each event.
 		const slack = 16 << 10
 		before := f.bytes
-		for len(f.events) > 0 && before-f.bytes < slack {
+		for f.events.len > 0 && before-f.bytes < slack {
 			f.lose()
 		}
 		excess -= before - f.bytes
@@ -173,7 +173,7 @@ func (sv *selective) enforceBudget() {
 
 // lose drops the oldest event unread.
 func (f *feed) lose() {
-	event, _ := CutEvent(f.events[0])
+	event, _ := CutEvent(f.event(f.first))
 	f.dropFirst()
 	if event.Kind == gap && event.Count > 0 {
 		f.first += event.Count - 1
@@ -186,7 +186,7 @@ func (sv *selective) eventWeight() int { return lookWeight * len(sv.feeds) }
 
 // skipMoved passes over the places of events that have left in a parcel, if they are the next to be read.
 func (f *feed) skipMoved() {
-	for c := &f.consumers[0]; len(f.events) > 0 && len(f.events[0]) == 0 && c.cursor == f.first; c.cursor++ {
+	for c := &f.consumers[0]; f.events.len > 0 && len(f.event(f.first)) == 0 && c.cursor == f.first; c.cursor++ {
 		f.dropFirst()
 	}
 }

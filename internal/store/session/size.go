@@ -23,7 +23,7 @@ const (
 // compaction tolerates some free ones. While a View is open it also holds the old
 // copy of each record that has changed.
 func (s *Store) Memory() int64 {
-	deadlines := int64(len(s.deadlines.entries)+s.timers.len()) * deadlineBytes
+	deadlines := int64(s.deadlines.len()+s.timers.len()) * deadlineBytes
 	absences := int64(len(s.absences.ring)) * absenceBytes
 	adopted := int64(max(len(s.feed.consumers)-MaxConsumers, 0)) * consumerBytes // only moves bring so many
 	return adopted + s.fenced.bytes + s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.moves.parcelBytes() +

@@ -109,9 +109,9 @@ func (s *Store) Advance(to time.Duration) {
 
 // expireDue expires sessions whose time is over, until it has done work of some weight.
 func (s *Store) expireDue(weight int) {
-	for weight > 0 && s.deadlines.anyDue(s.now) && !s.inTransit(s.deadlines.entries[0].row) {
-		weight -= KeyWeight + s.indexingWork(s.sessions.at(s.deadlines.entries[0].row))
-		s.expire(s.deadlines.entries[0].row)
+	for weight > 0 && s.deadlines.anyDue(s.now) && !s.inTransit(s.deadlines.first().row) {
+		weight -= KeyWeight + s.indexingWork(s.sessions.at(s.deadlines.first().row))
+		s.expire(s.deadlines.first().row)
 	}
 }
 
@@ -146,7 +146,7 @@ func (s *Store) NextExpiry() (time.Duration, bool) {
 
 func (s *Store) nextExpiry() (time.Duration, bool) {
 	next := &s.deadlines
-	if len(next.entries) == 0 || s.timers.relative.anyDue(next.entries[0].at) {
+	if next.len() == 0 || s.timers.relative.anyDue(next.first().at) {
 		next = &s.timers.relative
 	}
 	switch {
@@ -155,10 +155,10 @@ func (s *Store) nextExpiry() (time.Duration, bool) {
 	case next.anyDue(s.now):
 	case s.replies.overdue(s.now-forgetGrace, forgetsPerAdvance), s.sessions.unreclaimed() > reclaimsPerAdvance, s.moves.working():
 		return s.now, true
-	case len(next.entries) == 0:
+	case next.len() == 0:
 		return 0, false
 	}
-	return next.entries[0].at, true
+	return next.first().at, true
 }
 
 // Apply performs the Writes of one or more batches. Any from outside this process must have passed [CheckEntry].
@@ -335,12 +335,15 @@ func (s *Store) save(e *entry, res *Result) Status {
 	if len(s.selective.feeds) > 0 {
 		event = s.eventOf(e)
 	}
+	keepsDeadline := e.found && e.deadline == deadlineOf(s.sessions.at(e.row))
 	status := s.put(&s.sessions, e)
 	if status == OK {
 		if !e.found {
 			s.absences.end(e.key)
 		}
-		s.deadlines.set(e.row, e.deadline)
+		if !keepsDeadline { // which spares two cache misses
+			s.deadlines.set(e.row, e.deadline)
+		}
 		if len(e.labels) > 0 || s.timers.len() > 0 {
 			s.indexTimers(e.row, labelsOf(s.scratch)) // e.labels may point into what was overwritten
 		}

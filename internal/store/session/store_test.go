@@ -49,8 +49,8 @@ func TestBacklogOfExpiriesIsInvisible(t *testing.T) {
 	}
 	s.Advance(time.Second)
 	s.Advance(time.Second)
-	if len(s.feed.events) != n || s.Len() != 1 {
-		t.Errorf("%d events and %d sessions, want %d and 1", len(s.feed.events), s.Len(), n)
+	if s.feed.events.len != n || s.Len() != 1 {
+		t.Errorf("%d events and %d sessions, want %d and 1", s.feed.events.len, s.Len(), n)
 	}
 }
 

@@ -16,7 +16,7 @@ type table struct {
 	pages     []*page
 	sparePage *page // an empty one, so that a record that comes and goes allocates nothing
 	// hashSlots has that of each row in use, so that a move need not read every record.
-	hashSlots []uint16
+	hashSlots list[uint16]
 	used      rowSet
 	arena     arena
 	tally     tally
@@ -61,6 +61,8 @@ func (t *table) len() int { return t.count }
 
 func (t *table) cell(p row) *cell { return &t.pages[p/pageSize].cells[p%pageSize] }
 
+func (t *table) hashSlot(p row) int { return int(*t.hashSlots.at(int(p))) }
+
 // at returns the record at a row in use. It is valid until the table changes.
 func (t *table) at(p row) []byte { return t.cell(p).in(t.arena.memory) }
 
@@ -83,8 +85,8 @@ func (t *table) insert(p row, encoded []byte) {
 	*t.writableCell(p) = cell{t.store(encoded), t.index.chain(bucket)}
 	t.index.setChain(bucket, p)
 	t.used.add(p)
-	t.hashSlots = growTo(t.hashSlots, int(p))
-	t.hashSlots[p] = uint16(keyspace.HashSlot(keyOf(encoded)))
+	t.hashSlots.growTo(int(p))
+	*t.hashSlots.at(int(p)) = uint16(keyspace.HashSlot(keyOf(encoded)))
 	t.pages[p/pageSize].count++
 	t.count++
 	t.tally.add(encoded, +1)

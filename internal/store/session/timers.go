@@ -151,14 +151,14 @@ func (s *Store) indexTimers(p row, labels Labels) {
 	t.absolute.set(p, absolute)
 }
 
-func (t *timers) len() int { return len(t.relative.entries) + len(t.absolute.entries) }
+func (t *timers) len() int { return t.relative.len() + t.absolute.len() }
 
 // NextDate returns the time since 1970 at which the leader should log a [DateOp].
 func (s *Store) NextDate() (time.Duration, bool) {
-	if s.restoration.Closed || len(s.timers.absolute.entries) == 0 {
+	if s.restoration.Closed || s.timers.absolute.len() == 0 {
 		return 0, false
 	}
-	return s.timers.absolute.entries[0].at, true
+	return s.timers.absolute.first().at, true
 }
 
 // DateOp returns the op which says that the wall clock has reached a time since 1970.
@@ -172,8 +172,8 @@ func (s *Store) date(op *Op, _ *Result) Status {
 // fireDue fires a bounded number of the timers that are due on one clock, the earliest first.
 func (s *Store) fireDue(clock *deadlines, now time.Duration) {
 	work := 0
-	for work < timerWork && clock.anyDue(now) && !s.inTransit(clock.entries[0].row) {
-		p := clock.entries[0].row
+	for work < timerWork && clock.anyDue(now) && !s.inTransit(clock.first().row) {
+		p := clock.first().row
 		var r record
 		r.parse(s.sessions.at(p))
 		weight, events := recordWeight+len(s.sessions.at(p))+s.indexingWork(s.sessions.at(p))+s.selective.eventWeight(), 0

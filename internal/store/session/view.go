@@ -89,7 +89,7 @@ type View struct {
 	head                   [][]byte // the items before the events, already encoded and divided into chunks
 	tenures                []tenureRun
 	pieces                 []savedPiece
-	events                 [][]byte
+	events                 list[[]byte]
 	selected               savedEvents
 	sessions, reservations *tableSnapshot
 	replies                replyQueue
@@ -167,7 +167,7 @@ func (s *Store) View() *View {
 	return &View{
 		head: append(full, head), items: items, pieces: pieces,
 		tenures:  slices.Collect(s.moves.tenures.runs(keyspace.Range{Last: keyspace.HashSlots - 1})),
-		events:   slices.Clone(s.feed.events),
+		events:   s.feed.events.clone(),
 		selected: s.selective.save(),
 		sessions: s.sessions.snapshot(), reservations: s.reservations.snapshot(),
 		replies: s.replies.clone(), held: s.held.replies.clone(),
@@ -216,9 +216,9 @@ func (v *View) appendItem(buf []byte) []byte {
 	if buf, ok := v.selected.appendNext(buf); ok {
 		return buf
 	}
-	if len(v.events) > 0 {
-		buf = binfmt.AppendBytes(append(buf, itemEvent), v.events[0])
-		v.events = v.events[1:]
+	if v.events.len > 0 {
+		buf = binfmt.AppendBytes(append(buf, itemEvent), *v.events.at(0))
+		v.events.dropFirst()
 		return buf
 	}
 	if p, encoded := v.sessions.next(); encoded != nil {
@@ -244,6 +244,6 @@ func (v *View) Close() {
 		v.closed = true
 		v.sessions.release()
 		v.reservations.release()
-		v.pieces, v.events, v.selected, v.replies, v.held = nil, nil, savedEvents{}, replyQueue{}, replyQueue{}
+		v.pieces, v.events, v.selected, v.replies, v.held = nil, list[[]byte]{}, savedEvents{}, replyQueue{}, replyQueue{}
 	}
 }

@@ -41,7 +41,7 @@ func TestOverdueSessionsAreCountedOncePerLogTime(t *testing.T) {
 	}
 	// This expires an overdue session out of turn, and a second count would stop at the changed root.
 	runOps(s, Op{Kind: Set, Key: []byte(strconv.Itoa(sessions - 1)), TTL: time.Second})
-	s.deadlines.entries[0].at = time.Hour
+	s.deadlines.entries.at(0).at = time.Hour
 	if s.Len() != 1 {
 		t.Errorf("%d sessions, want 1", s.Len())
 	}
