@@ -210,9 +210,7 @@ func (c *carrier) apply(leads bool, entry []byte) {
 		return
 	}
 	c.out = c.out[:0]
-	for _, r := range c.requests {
-		c.store.Run(r, func(res *Result) { c.out = append(c.out, res.Value...) })
-	}
+	c.store.RunAll(c.requests, func(_ int, res *Result) { c.out = append(c.out, res.Value...) })
 }
 
 func pageFaults() int64 {

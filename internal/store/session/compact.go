@@ -72,7 +72,7 @@ func (t *table) evacuate(i uint32) {
 	for offset, left := uint32(0), s.used; left > 0; offset += s.blockSize {
 		p, found := t.find(keyOf(memory[offset : offset+s.blockSize]))
 		if found && t.cell(p).slab == i && t.cell(p).offset == offset {
-			t.writableCell(p).epochBlock = t.store(t.at(p))
+			*t.writableCell(p) = t.store(t.at(p))
 			left--
 		}
 	}

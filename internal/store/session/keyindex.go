@@ -1,52 +1,56 @@
 package session
 
-import (
-	"hash/maphash"
-	"maps"
-)
+import "hash/maphash"
 
-// A keyIndex maps 32 bits of a key's hash, its bucket, to the first row in a chain
-// of the records that share them. Nearly every chain has one record.
-//
-// A Go map never shrinks, so one that has lost half of its entries is copied. The
-// index is split into shards to keep each such copy short.
-type keyIndex [32]struct {
-	first map[uint32]row
-	peak  int // the most entries that first has had
+// A keyIndex has a slot for each record of a table, with 32 bits of its key's hash and its row.
+type keyIndex struct {
+	shards *[1 << keyShardBits]shard // nil until the first record
 }
 
-// leastIndexPeak is the size below which a shard is not worth shrinking.
-const leastIndexPeak = 1024
+const (
+	keyShardBits = 8
+	// leastKeySlots is a cache line.
+	leastKeySlots = 8
+)
 
 // keySeed differs between processes, which no answer or snapshot shows.
 var keySeed = maphash.MakeSeed()
 
-// bucketOf is a variable so that a test can make keys collide.
-var bucketOf = func(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
+// keyHash is a variable so that a test can make keys collide.
+var keyHash = func(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 
-// chain returns the first row of a bucket's chain, or noRow.
-func (x *keyIndex) chain(bucket uint32) row {
-	if p, ok := x[bucket%uint32(len(x))].first[bucket]; ok {
-		return p
+// noShard stands for every shard of an index that has none.
+var noShard shard
+
+func (x *keyIndex) locate(key []byte) (s *shard, hash uint32) {
+	if x.shards == nil {
+		return &noShard, 0
 	}
-	return noRow
+	h := keyHash(key)
+	return &x.shards[h>>(64-keyShardBits)], uint32(h) | 1
 }
 
-// setChain makes a bucket's chain start at p. With noRow, it removes the bucket.
-func (x *keyIndex) setChain(bucket uint32, p row) {
-	shard := &x[bucket%uint32(len(x))]
-	if p != noRow {
-		if shard.first == nil {
-			shard.first = map[uint32]row{}
-		}
-		shard.first[bucket] = p
-		shard.peak = max(shard.peak, len(shard.first))
-		return
+func (x *keyIndex) add(key []byte, p row) {
+	if x.shards == nil {
+		x.shards = new([1 << keyShardBits]shard)
 	}
-	delete(shard.first, bucket)
-	if left := len(shard.first); shard.peak >= leastIndexPeak && left < shard.peak/2 {
-		smaller := make(map[uint32]row, left)
-		maps.Copy(smaller, shard.first) // maps.Clone would keep the size
-		shard.first, shard.peak = smaller, left
+	s, hash := x.locate(key)
+	if s.isFull() {
+		s.resize(hash)
 	}
+	s.insert(slot{hash, uint32(p)})
+}
+
+func (x *keyIndex) remove(key []byte, p row) {
+	s, hash := x.locate(key)
+	s.remove(slot{hash, uint32(p)})
+	if len(s.slots) > 2*leastKeySlots+4*int(s.used) {
+		s.resize(hash)
+	}
+}
+
+// resize leaves about two slots for each key.
+func (s *shard) resize(random uint32) {
+	keys := int(s.used)
+	s.refill(leastKeySlots+between(keys*8/5, keys*12/5, random), s.slots)
 }

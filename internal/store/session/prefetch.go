@@ -1,13 +1,25 @@
 package session
 
-// lookahead is how many ops are decoded before the first of them is performed.
-const lookahead = 16
+import "example.com/muster/internal/store/offheap"
+
+// A large store is far beyond any cache, and finding a record takes a chain of dependent loads: the index's
+// slot, the page, its cell, and the record. One at a time, each costs 100 to 300 ns. So the store decodes many
+// ops ahead, and asks for each link of all their chains together. Nothing here changes what any op does.
+// See journal/large-stores.md.
+
+const (
+	// lookahead is how many ops are decoded before the first of them is performed.
+	lookahead = 32
+	// recordsAhead is how many ops ahead a whole record is asked for. The processor can await only so many lines.
+	recordsAhead = 3
+)
 
 // A decodedOp is an op that has been decoded and not yet performed.
 type decodedOp struct {
 	op      Op
 	encoded []byte
 	id      replyID // if it has an ID
+	batch   int     // its place among those of RunAll
 	recall  bool
 	// together is set if it follows a Guard that lists IDs. See guardids.go.
 	together bool
@@ -29,39 +41,95 @@ func (d *decoder) appendDecoded(ops []decodedOp) []decodedOp {
 	return ops
 }
 
-// prefetch loads into the processor's cache the memory that the ops will need, and has
-// no other effect. Most of an op's time goes in three dependent cache misses: the index,
-// the cell and the record. Doing each stage for all the ops together lets the misses overlap.
-func (s *Store) prefetch(ops []decodedOp) {
-	t := &s.sessions
-	var buckets [lookahead]uint32
-	var rows [lookahead]row
-	var slots [lookahead]*slot
-	var blocks [lookahead]block
-	for i := range ops {
-		buckets[i] = bucketOf(ops[i].op.Key)
+// A chain is the way to the record that a key probably has.
+type chain struct {
+	table *table
+	shard *shard
+	hash  uint32
+	row   row
+	// record is empty if there is none. It may be overwritten or freed at any time, so it is only for prefetching.
+	record []byte
+}
+
+func (t *table) chainOf(key []byte) chain {
+	s, hash := t.index.locate(key)
+	offheap.Prefetch(s)
+	return chain{table: t, shard: s, hash: hash, row: noRow}
+}
+
+// follow follows some chains as far as the first line of each record.
+func follow(chains []chain) {
+	for i := range chains {
+		chains[i].shard.prefetch(chains[i].hash)
 	}
-	for i := range ops {
-		rows[i] = t.index.chain(buckets[i])
-	}
-	for i := range ops {
-		if len(ops[i].op.ID) > 0 {
-			slots[i] = s.replies.firstSlot(ops[i].id)
+	for i := range chains {
+		c := &chains[i]
+		c.row = c.shard.likelyRow(c.hash)
+		if c.row != noRow {
+			offheap.Prefetch(&c.table.pages[c.row/pageSize])
 		}
 	}
-	for _, sl := range slots[:len(ops)] {
-		if sl != nil {
-			s.prefetched += sl.hash
+	for i := range chains {
+		if c := &chains[i]; c.row != noRow {
+			offheap.PrefetchAll(c.table.pages[c.row/pageSize].cells[c.row%pageSize:][:1])
 		}
 	}
-	for i := range ops {
-		if rows[i] != noRow {
-			blocks[i] = t.cell(rows[i]).block
-		}
-	}
-	for _, b := range blocks[:len(ops)] {
-		if b.len > 0 {
-			s.prefetched += uint32(b.in(t.arena.memory)[0])
+	for i := range chains {
+		if c := &chains[i]; c.row != noRow {
+			c.record = c.table.at(c.row)
+			offheap.PrefetchAll(c.record[:1])
 		}
 	}
 }
+
+// prefetch asks for the slots where a search for a hash usually ends.
+func (s *shard) prefetch(hash uint32) {
+	home := s.home(hash)
+	offheap.PrefetchAll(s.slots[home:min(home+4, len(s.slots))])
+}
+
+func (s *shard) likelyRow(hash uint32) row {
+	for i := s.home(hash); s.used > 0 && s.slots[i].hash != 0; i = s.after(i) {
+		if s.slots[i].hash == hash {
+			return row(s.slots[i].number)
+		}
+	}
+	return noRow
+}
+
+func (c *chain) prefetchRecord() { offheap.PrefetchAll(c.record[:min(len(c.record), smallRecord)]) }
+
+// prefetch asks for the memory that some ops will need, and returns a chain for each.
+func (s *Store) prefetch(ops []decodedOp) []chain {
+	chains := s.chains[:len(ops)]
+	for i := range ops {
+		switch op := &ops[i].op; op.Kind {
+		case Reserve, Resolve, Release:
+			chains[i] = s.reservations.chainOf(op.Key)
+		default:
+			chains[i] = s.sessions.chainOf(op.Key)
+		}
+	}
+	for i := range ops {
+		if op := &ops[i].op; len(op.ID) > 0 {
+			ops[i].id = s.replyIDOf(op)
+			s.replies.prefetch(ops[i].id)
+		}
+	}
+	follow(chains)
+	for i := range chains[:min(recordsAhead, len(ops))] {
+		chains[i].prefetchRecord()
+	}
+	return chains
+}
+
+// prefetch asks for the beginning of a batch, which another thread may have made.
+func (b *Batch) prefetch() {
+	const header = 128
+	offheap.PrefetchAll(b.order[:min(len(b.order), 1)])
+	offheap.PrefetchAll(b.reads[:min(len(b.reads), header)])
+	offheap.PrefetchAll(b.writes[:min(len(b.writes), header)])
+}
+
+// prefetch asks for the op's value, which decoding has passed over.
+func (d *decodedOp) prefetch() { offheap.PrefetchAll(d.op.Value[:min(len(d.op.Value), smallRecord)]) }

@@ -27,17 +27,6 @@ const (
 	leastSlots = 64
 )
 
-// A shard is an open-addressed table, at most three quarters used.
-type shard struct {
-	slots      []slot
-	used, live int32
-}
-
-type slot struct {
-	hash   uint32 // odd, or zero if the slot is unused
-	number uint32 // the low 32 bits of the reply's sequence number
-}
-
 // hashKey is random in each process. A reply's id is the same on every voter, so a client
 // can compute it, and without a secret key could make all of its replies collide.
 var hashKey = xxh3.Uint128{Hi: rand.Uint64() | 1, Lo: rand.Uint64() | 1}
@@ -50,39 +39,18 @@ func (rs *replies) locate(id replyID) (s *shard, hash uint32) {
 	return &rs.shards[h>>(64-shardBits)], uint32(h>>(32-shardBits)) | 1
 }
 
-// home is where the search for a hash begins.
-func (s *shard) home(hash uint32) int { return int(uint64(hash) * uint64(len(s.slots)) >> 32) }
-
-func (s *shard) after(i int) int {
-	if i+1 == len(s.slots) {
-		return 0
-	}
-	return i + 1
-}
-
-func (s *shard) insert(sl slot) {
-	i := s.home(sl.hash)
-	for s.slots[i].hash != 0 {
-		i = s.after(i)
-	}
-	s.slots[i] = sl
-	s.used++
-}
-
 // position returns the index in the queue of a slot's reply, and false if the slot is unused or stale.
 func (rs *replies) position(sl slot) (int, bool) {
 	i := int(sl.number - uint32(rs.first))
 	return i, sl.hash != 0 && i < rs.len
 }
 
-// firstSlot returns the slot that find would look at first, or nil.
-func (rs *replies) firstSlot(id replyID) *slot {
+// prefetch asks for what finding and adding a reply will touch.
+func (rs *replies) prefetch(id replyID) {
 	if rs.len > 0 {
-		if s, hash := rs.locate(id); s.live > 0 {
-			return &s.slots[s.home(hash)]
-		}
+		s, hash := rs.locate(id)
+		s.prefetch(hash)
 	}
-	return nil
 }
 
 // find returns the newest reply with an id. There can be two after a hash slot has left and come back.
@@ -109,7 +77,7 @@ func (rs *replies) add(r reply) {
 	}
 	s, hash := rs.locate(r.id)
 	s.live++
-	if 4*int(s.used+1) > 3*len(s.slots) {
+	if s.isFull() {
 		rs.rebuild(s, hash)
 	}
 	s.insert(slot{hash, uint32(rs.end())})
@@ -150,8 +118,7 @@ func (rs *replies) index() {
 	}
 }
 
-// rebuild removes a shard's stale slots, and leaves about two to three slots for each live reply. A shard that must be
-// resized for that gets a random ratio: with one fixed ratio, all shards would fill at the same moment.
+// rebuild removes a shard's stale slots, and leaves about two to three slots for each live reply.
 func (rs *replies) rebuild(s *shard, random uint32) {
 	rs.kept = rs.kept[:0]
 	for _, sl := range s.slots {
@@ -159,14 +126,11 @@ func (rs *replies) rebuild(s *shard, random uint32) {
 			rs.kept = append(rs.kept, sl)
 		}
 	}
-	if size, live := uint64(len(s.slots)), uint64(s.live); size < max(leastSlots, 2*live) || size > leastSlots+3*live {
-		s.slots = make([]slot, max(leastSlots, 2*live+live*uint64(random)>>32))
+	size := len(s.slots)
+	if live := int(s.live); size < max(leastSlots, 2*live) || size > leastSlots+3*live {
+		size = max(leastSlots, between(2*live, 3*live, random))
 	}
-	clear(s.slots) // new ones too, since a fresh page that is read before it is written faults twice
-	s.used = 0
-	for _, sl := range rs.kept {
-		s.insert(sl)
-	}
+	s.refill(size, rs.kept)
 }
 
 // overdue reports whether more than n replies are ready to be dropped.

@@ -9,7 +9,7 @@ func (s *Store) Sample(count, offset int) iter.Seq2[[]byte, int] {
 		t := &s.sessions
 		step := t.len()/count | 1
 		for p := row(offset % step); int(p/pageSize) < len(t.pages); p += row(step) {
-			if t.pages[p/pageSize] != nil && t.cell(p).len > 0 && !yield(keyOf(t.at(p)), len(t.at(p))) {
+			if t.pages[p/pageSize].cells != nil && t.cell(p).len > 0 && !yield(keyOf(t.at(p)), len(t.at(p))) {
 				return
 			}
 		}

@@ -2,9 +2,9 @@ package session
 
 // What the parts of a store take in memory, beyond the bytes of its records.
 const (
-	// pageBytes is a page of cells, as Go's allocator rounds it.
-	pageBytes = 5376
-	// indexEntryBytes is an entry of the keyIndex, at a Go map's usual load, and the row's hash slot.
+	// pageBytes is a page and its cells.
+	pageBytes = 32 + 16*pageSize
+	// indexEntryBytes is a row's two slots in the keyIndex, and the row's hash slot.
 	indexEntryBytes = 16 + 2
 	// deadlineBytes is an entry in the heap of deadlines, its position, and room to grow.
 	deadlineBytes = 24

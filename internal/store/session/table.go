@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"slices"
 
 	"example.com/muster/internal/store/keyspace"
 )
@@ -12,9 +13,9 @@ const pageSize = 256
 // pointer for each page or slab, and none for a record.
 type table struct {
 	index keyIndex
-	// pages hold a cell for each row. A page that has no record is nil.
-	pages     []*page
-	sparePage *page // an empty one, so that a record that comes and goes allocates nothing
+	// pages hold a cell for each row.
+	pages     []page
+	sparePage []cell // an empty one, so that a record that comes and goes allocates nothing
 	// hashSlots has that of each row in use, so that a move need not read every record.
 	hashSlots list[uint16]
 	used      rowSet
@@ -39,18 +40,13 @@ type table struct {
 }
 
 type page struct {
-	cells [pageSize]cell
+	cells []cell // pageSize of them, or nil if it has no record
 	count int32
 	epoch uint32
 }
 
 // A cell says where the record at one row is.
 type cell struct {
-	epochBlock
-	next row // the next record in the same bucket of the index
-}
-
-type epochBlock struct {
 	block
 	epoch uint32
 }
@@ -67,8 +63,9 @@ func (t *table) hashSlot(p row) int { return int(*t.hashSlots.at(int(p))) }
 func (t *table) at(p row) []byte { return t.cell(p).in(t.arena.memory) }
 
 func (t *table) find(key []byte) (row, bool) {
-	for p := t.index.chain(bucketOf(key)); p != noRow; p = t.cell(p).next {
-		if bytes.Equal(keyOf(t.at(p)), key) {
+	s, hash := t.index.locate(key)
+	for i := s.home(hash); s.used > 0 && s.slots[i].hash != 0; i = s.after(i) {
+		if p := row(s.slots[i].number); s.slots[i].hash == hash && bytes.Equal(keyOf(t.at(p)), key) {
 			return p, true
 		}
 	}
@@ -78,12 +75,11 @@ func (t *table) find(key []byte) (row, bool) {
 // insert copies a record with a new key to a free row.
 func (t *table) insert(p row, encoded []byte) {
 	t.pages = growTo(t.pages, int(p/pageSize))
-	if t.pages[p/pageSize] == nil {
+	if t.pages[p/pageSize].cells == nil {
 		t.pages[p/pageSize] = t.newPage()
 	}
-	bucket := bucketOf(keyOf(encoded))
-	*t.writableCell(p) = cell{t.store(encoded), t.index.chain(bucket)}
-	t.index.setChain(bucket, p)
+	*t.writableCell(p) = t.store(encoded)
+	t.index.add(keyOf(encoded), p)
 	t.used.add(p)
 	t.hashSlots.growTo(int(p))
 	*t.hashSlots.at(int(p)) = uint16(keyspace.HashSlot(keyOf(encoded)))
@@ -109,58 +105,51 @@ func (t *table) replace(p row, encoded []byte) {
 		copy(c.in(t.arena.memory), encoded)
 		return
 	}
-	t.discard(retiredBlock{c.epochBlock, p}, t.snapshots)
-	c.epochBlock = t.store(encoded)
+	t.discard(retiredBlock{*c, p}, t.snapshots)
+	*c = t.store(encoded)
 }
 
 func (t *table) remove(p row) {
-	bucket, c := bucketOf(keyOf(t.at(p))), t.writableCell(p)
-	if before := t.index.chain(bucket); before == p {
-		t.index.setChain(bucket, c.next)
-	} else {
-		for t.cell(before).next != p {
-			before = t.cell(before).next
-		}
-		t.writableCell(before).next = c.next
-	}
+	c := t.writableCell(p)
+	t.index.remove(keyOf(t.at(p)), p)
 	t.used.remove(p)
 	t.count--
 	t.tally.add(c.in(t.arena.memory), -1)
 	t.reindex(p, c.in(t.arena.memory), nil)
 	t.account(c.len, -1)
-	t.discard(retiredBlock{c.epochBlock, p}, t.snapshots)
+	t.discard(retiredBlock{*c, p}, t.snapshots)
 	*c = cell{}
 
-	pg := t.pages[p/pageSize]
+	pg := &t.pages[p/pageSize]
 	pg.count--
 	if pg.count == 0 {
-		t.pages[p/pageSize], t.sparePage = nil, pg
+		*pg, t.sparePage = page{}, pg.cells
 		t.pagesInUse--
 	}
 }
 
-func (t *table) store(encoded []byte) epochBlock {
+func (t *table) store(encoded []byte) cell {
 	t.heldLarge = t.heldLarge || len(encoded) > smallRecord
 	t.largest = max(t.largest, len(encoded))
 	b := t.arena.allocate(len(encoded), t.epoch)
 	copy(b.in(t.arena.memory), encoded)
-	return epochBlock{b, t.epoch}
+	return cell{b, t.epoch}
 }
 
-func (t *table) newPage() *page {
-	pg := t.sparePage
-	if pg == nil {
-		pg = new(page)
+func (t *table) newPage() page {
+	pg := page{cells: t.sparePage, epoch: t.epoch}
+	if pg.cells == nil {
+		pg.cells = make([]cell, pageSize)
 	}
-	pg.epoch, t.sparePage = t.epoch, nil
+	t.sparePage = nil
 	t.pagesInUse++
 	return pg
 }
 
 // writableCell returns p's cell. If a snapshot may yet read its page, it first copies the page.
 func (t *table) writableCell(p row) *cell {
-	if pg := t.pages[p/pageSize]; lastReader(t.snapshots, p, pg.epoch) != nil {
-		t.pages[p/pageSize] = &page{pg.cells, pg.count, t.epoch}
+	if pg := &t.pages[p/pageSize]; lastReader(t.snapshots, p, pg.epoch) != nil {
+		pg.cells, pg.epoch = slices.Clone(pg.cells), t.epoch
 	}
 	return t.cell(p)
 }

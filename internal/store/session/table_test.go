@@ -23,8 +23,8 @@ func TestSizeClasses(t *testing.T) {
 // Records of all sizes come and go under keys that collide, while snapshots open,
 // are read and close in any order. In the end every block must be back.
 func TestTableAgreesWithMap(t *testing.T) {
-	defer func(real func([]byte) uint32) { bucketOf = real }(bucketOf)
-	bucketOf = func(key []byte) uint32 { return uint32(key[len(key)-1]) }
+	defer func(real func([]byte) uint64) { keyHash = real }(keyHash)
+	keyHash = func(key []byte) uint64 { return uint64(key[len(key)-1]-'0'+6) << 28 } // the last of these wrap around their shard
 
 	type contents = map[row][]byte
 	var tb table
@@ -85,8 +85,8 @@ func TestTableAgreesWithMap(t *testing.T) {
 	}
 	tb.reclaim(1 << 30)
 	buckets := 0
-	for _, shard := range tb.index {
-		buckets += len(shard.first)
+	for _, shard := range tb.index.shards {
+		buckets += int(shard.used)
 	}
 	if len(tb.arena.unused) != len(tb.arena.slabs) || len(tb.snapshots)+buckets+tb.len() != 0 || tb.bytes != 0 {
 		t.Errorf("an empty table has %d slabs, %d snapshots, %d buckets, and %d records of %d bytes",

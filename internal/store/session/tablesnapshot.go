@@ -16,7 +16,7 @@ import (
 // otherwise freed. So however long a snapshot stays open, it holds one copy of the table at most.
 type tableSnapshot struct {
 	// These belong to the reading goroutine.
-	pages   []*page
+	pages   []page
 	memory  [][]byte
 	mapping *mapping // keeps memory mapped
 	from    row
@@ -31,7 +31,7 @@ type tableSnapshot struct {
 }
 
 type retiredBlock struct {
-	epochBlock
+	cell
 	row row
 }
 
@@ -103,7 +103,7 @@ func (snap *tableSnapshot) next() (row, []byte) {
 		if p%pageSize == 0 {
 			snap.passed.Store(uint32(p))
 		}
-		if pg := snap.pages[p/pageSize]; pg != nil && pg.cells[p%pageSize].len > 0 {
+		if pg := &snap.pages[p/pageSize]; pg.cells != nil && pg.cells[p%pageSize].len > 0 {
 			return p, pg.cells[p%pageSize].in(snap.memory)
 		}
 	}
