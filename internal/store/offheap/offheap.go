@@ -15,14 +15,19 @@ func Map(size int) ([]byte, error) {
 	return syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
 }
 
-// Populate has another core fault in a region's pages, which is half the cost of filling it. It changes no byte, and does
+// Populate has another core fault in a region's pages, as huge ones where the system allows. It changes no byte, and does
 // nothing before Linux 5.14. The region must stay mapped for as long as owner is reachable.
+//
+// A huge page can take milliseconds to find and clear, so call this well before the region is used.
 func Populate(region []byte, owner any) {
-	const step = 256 << 10 // the process can map nothing during one
+	const step = 2 << 20 // a huge page; the process can map nothing during one
 	go func() {
+		syscall.Madvise(region, unix.MADV_HUGEPAGE)
 		for part := range slices.Chunk(region, step) {
 			syscall.Madvise(part, unix.MADV_POPULATE_WRITE)
 		}
+		// The huge pages stay. Without this, a touch or the kernel's own sweep would fill in what Release has given back.
+		syscall.Madvise(region, unix.MADV_NOHUGEPAGE)
 		runtime.KeepAlive(owner)
 	}()
 }

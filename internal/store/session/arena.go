@@ -141,7 +141,7 @@ func (a *arena) addSlab(memory []byte, s slab) (i uint32) {
 // giveBack returns the memory of a slab that is on no list and holds no record.
 func (a *arena) giveBack(i uint32) {
 	a.inUse--
-	a.pool.give(a.memory[i])
+	a.pool.give(a.memory[i], a.inUse)
 	a.removeSlab(i)
 }
 
