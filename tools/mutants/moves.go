@@ -6,10 +6,10 @@ var moveMutants = []mutant{
 		{"store/session/serves.go", "if !ms.serves(op.Key) {", "if false {"},
 	}},
 	{"ownership not judged for reads", "TestAFrozenHashSlotNeverThaws", []edit{
-		{"store/session/store.go", "case refusal != OK:", "case refusal != OK && op.Kind.Writes():"},
+		{"store/session/run.go", "case refusal != OK:", "case refusal != OK && op.Kind.Writes():"},
 	}},
 	{"IDs judged before ownership", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
-		{"store/session/store.go", "case refusal != OK:", "case refusal != OK && (len(op.ID) == 0 || s.remembered(next) == nil):"},
+		{"store/session/run.go", "case refusal != OK:", "case refusal != OK && (len(op.ID) == 0 || s.remembered(next) == nil):"},
 	}},
 	{"a parcel dropped without a receipt", "TestAFrozenHashSlotNeverThaws", []edit{
 		{"serve/courier/courier.go", "case err != nil:", "case err != nil:\nd.confirmed = true"},
@@ -69,7 +69,7 @@ var moveMutants = []mutant{
 		{"store/session/parcel.go", "if r.expired(p.since) {", "if r.deadline = max(r.deadline, p.since+1); false {"},
 	}},
 	{"a frozen session expires in the source", "store/session.TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot", []edit{
-		{"store/session/store.go", " && !s.inTransit(s.deadlines.entries[0].row)", ""},
+		{"store/session/store.go", " && !s.inTransit(s.deadlines.first().row)", ""},
 	}},
 	{"anchors not judged", "TestATakeOverCannotSkipAHashSlotThatMovesBehindIt", []edit{
 		{"store/session/serves.go", "return Stale", "return OK"},

@@ -13,7 +13,8 @@
 //	op.go, batch.go             the operations, and how they are encoded in the log
 //	kinds.go                    one table of what each kind of op is and does
 //	check.go                    what an entry from a peer or a disk must pass
-//	store.go, write.go, read.go what they do; plain.go has Redis's own writes
+//	store.go, run.go            the store, and how ops are performed in turn
+//	write.go, read.go           what they do; plain.go has Redis's own writes
 //	collection.go, verbs.go     hashes and lists, each of which is one value
 //	replies.go, replyindex.go   remembered replies, which make a write exactly-once
 //	replyid.go, once.go         the hash by which one is found, and what it keeps of a result
@@ -37,6 +38,7 @@
 //	view.go, loader.go          writing and loading snapshots
 //	replysegment.go             the part of a snapshot that later ones share
 //	table.go, arena.go          where records are kept, outside Go's heap
+//	keyindex.go, prefetch.go    how they are found, with few waits for memory
 //	tablesnapshot.go            copy-on-write, while a snapshot is being read
 //	compact.go, size.go         undoing fragmentation, and counting memory
 //

@@ -2,8 +2,8 @@ package session
 
 // What the parts of a store take in memory, beyond the bytes of its records.
 const (
-	// pageBytes is a page and its cells.
-	pageBytes = 32 + 16*pageSize
+	// pageBytes is a page with its cells of 16 bytes, rounded up to a whole number for each row.
+	pageBytes = 17 * pageSize
 	// indexEntryBytes is a row's two slots in the keyIndex, and the row's hash slot.
 	indexEntryBytes = 16 + 2
 	// deadlineBytes is an entry in the heap of deadlines, its position, and room to grow.
