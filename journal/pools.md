@@ -51,6 +51,9 @@ lists took, up to 20 s. A pool's leader keeps a connection to each group whose s
 A taker has ten seconds, where a writer of other aliases has two. A revocation refuses all older tokens of its hash slot, and all of a pool's
 have one hash slot. So the usual sweeper passes over pools, or it would spoil every value that was taken ahead.
 
+At first only a leader noted which tokens were that old, so each change of leader began the ten seconds again. In a minute of the outside check's faults, values were
+then reused only 13 times. Followers now note it too, which wakes them every 14 s.
+
 ## Values that are kept ready
 
 A reservation names its session's key, because that says which group to ask before it is freed. So a value cannot be reserved for a key that is not yet known.
@@ -61,7 +64,21 @@ its programs choose the keys; they can send the take early.
 
 Trying at random takes 16,384 hashes for each ID. CRC-16 is linear, so a table of the last four hexadecimal digits gives an ending that suits any beginning, as a rule at the first or second try.
 
+`BenchmarkEstablish` has one caller create sessions with an address, a SEID and a TEID, on two groups that share three cores of a busy machine. These are three runs' means, in ms.
+
+| no aliases | three aliases of any hash slots | a take, and then a create with drawn IDs | a ready value and drawn IDs |
+|---|---|---|---|
+| 1.2, 1.8, 1.2 | 2.7, 4.3, 3.0 | 1.9, 4.0, 2.5 | 2.1, 1.7, 1.7 |
+
+The last shares its cores and rounds with the take that replaces each value.
+
 ## Counters
+
+`BenchmarkFencedCounter` has eight callers count for one session, on that fleet. These are counts a second.
+
+| `Modify` | `Hold` and `HIncrBy` | an unfenced `HINCRBY` |
+|---|---|---|
+| 199, 253, 203 | 3,944, 4,801, 2,937 | 4,337, 6,423, 4,746 |
 
 A remembered reply has room for one sum, and an uplink and a downlink counter are usual. Replying with no sums would leave a quota to a second read, and `APPLIED` would lose them in just
 the failover for which IDs exist. So each further two sums get a remembered reply of their own, under an ID made from the command's. Moves and backups treat those as any other.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/config/users"
+	"example.com/muster/internal/store/session"
 )
 
 // sweptVoter leads group 0 of two, and takes a group's number for its proof. It returns a
@@ -24,6 +25,20 @@ func sweptVoter(t *testing.T) (writer, sweeper anchoredVoter, forged string) {
 func (v anchoredVoter) addAlias() string {
 	token := strings.Trim(v.expect(`"`, strings.Fields("ALIAS.RESERVE c b")), `"`)
 	return v.expect("", strings.Fields("SESSION.CREATE b smf v ALIAS c "+token))
+}
+
+func TestASweeperListsOnlyTheValuesOfItsOwnGroupsPools(t *testing.T) {
+	writer, sweeper, _ := sweptVoter(t)
+	writer.backend.store.RaiseLevel(session.PoolsLevel)
+	writer.expect("[", strings.Fields("SESSION.CREATE b smf v ALIAS b{b}@pool:1 RESERVE"))
+	sweeper.expect("-NOPERM", []string{"POOL.CARRIED", "0", ""})
+	sweeper.expect("+OK", strings.Fields("CLIENT SWEEPER 1"))
+	sweeper.expect("-NOPERM", []string{"POOL.CARRIED", "0", ""})
+	sweeper.expect(`["" ""]`, []string{"POOL.CARRIED", "1", ""})
+	sweeper.expect("+OK", strings.Fields("CLIENT SWEEPER 0"))
+	if page := sweeper.expect("[", []string{"POOL.CARRIED", "0", "bad"}); !strings.Contains(page, "b{b}") {
+		t.Errorf("its own group's are %s", page)
+	}
 }
 
 func TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves(t *testing.T) {

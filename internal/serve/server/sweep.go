@@ -15,21 +15,16 @@ func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
 		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, Names: s.names, Log: s.log,
 		Reservations: func() ([]int, uint64) { return s.reservations(ctx) }, Leads: s.elected,
-		Store: func(read func(*session.Store)) bool { return s.readIfLeading(ctx, read) },
+		Store: func(read func(*session.Store, bool)) bool { return s.readStore(ctx, read) },
 		Proof: func(group int) string { return courier.Sender(s.cfg.Group, group, s.credentials.GroupKey()) },
 	})
 }
 
-// readIfLeading is [sweeper.Config.Store]. After ctx has ended, read may yet be called.
-func (s *server) readIfLeading(ctx context.Context, read func(*session.Store)) bool {
-	if s.gossip.Map().Route(s.cfg.Group).Leader != s.cfg.Slot {
-		return false
-	}
+// readStore is [sweeper.Config.Store]. After ctx has ended, read may yet be called.
+func (s *server) readStore(ctx context.Context, read func(*session.Store, bool)) bool {
 	done := make(chan bool, 1)
 	s.loop.Post(func() {
-		if s.voter.Leads() {
-			read(s.voter.Sessions())
-		}
+		read(s.voter.Sessions(), s.voter.Leads())
 		done <- s.voter.Leads()
 	})
 	select {

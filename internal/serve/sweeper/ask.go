@@ -22,7 +22,7 @@ const (
 	bufferBytes    = 4 << 10
 )
 
-// ask sends a command for each reservation, and returns the replies. That to one which is in use may be nil.
+// ask sends a command for each reservation, and returns the replies. That to one which is in use, or whose hash slot is moving, may be nil.
 func ask(ctx context.Context, leader *redis.Client, part []reservation, words func(reservation) []any) ([]any, error) {
 	pipeline := leader.Pipeline()
 	cmds, replies := make([]*redis.Cmd, len(part)), make([]any, len(part))
@@ -31,7 +31,7 @@ func ask(ctx context.Context, leader *redis.Client, part []reservation, words fu
 	}
 	pipeline.Exec(ctx) // each command has its own error
 	for i, cmd := range cmds {
-		if err := cmd.Err(); err != nil && err != redis.Nil && !redis.HasErrorPrefix(err, "EXISTS") {
+		if err := cmd.Err(); err != nil && err != redis.Nil && !redis.HasErrorPrefix(err, "EXISTS") && !redis.HasErrorPrefix(err, "TRYAGAIN moving") {
 			return nil, err
 		}
 		replies[i] = cmd.Val()

@@ -87,6 +87,7 @@ func (s *sweeper) runPools(ctx context.Context) {
 		} else if len(s.kept) == 0 && s.Leads != nil {
 			select {
 			case <-s.Leads:
+			case <-time.After(poolGrace):
 			case <-ctx.Done():
 			}
 		}
@@ -97,16 +98,17 @@ func (s *sweeper) runPools(ctx context.Context) {
 func (s *sweeper) sweepPools(ctx context.Context) (listing time.Duration, _ error) {
 	began, owners := time.Now(), s.Routes().Keyspace
 	holders, counter := map[int]bool{}, uint64(0)
-	leads := s.Store(func(store *session.Store) {
+	leads := s.Store(func(store *session.Store, leads bool) {
 		counter = store.Counter()
-		store.PoolHolders(func(hashSlot int) { holders[owners.Owner(hashSlot)] = true })
+		if leads {
+			store.PoolHolders(func(hashSlot int) { holders[owners.Owner(hashSlot)] = true })
+		}
 	})
-	if !leads {
-		s.ages = ages{longer: s.ages.longer} // the counter may go back in a recovery
-		return 0, s.keep(nil)
+	if ctx.Err() != nil {
+		return 0, nil
 	}
-	s.ages.saw(counter, time.Now())
-	if len(holders) == 0 {
+	s.ages.saw(counter, time.Now()) // as a follower too, or each change of leader would begin the grace again
+	if !leads || len(holders) == 0 {
 		return 0, s.keep(nil)
 	}
 	if err := s.keep(append(slices.Collect(maps.Keys(holders)), s.Group)); err != nil {
@@ -115,7 +117,7 @@ func (s *sweeper) sweepPools(ctx context.Context) (listing time.Duration, _ erro
 	unused := suspects{}
 	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
 		var page []byte
-		leads := s.Store(func(store *session.Store) { page, cursor = store.ReservedPoolValues(cursor) })
+		leads := s.Store(func(store *session.Store, _ bool) { page, cursor = store.ReservedPoolValues(cursor) })
 		if !leads {
 			return 0, nil
 		}

@@ -56,8 +56,8 @@ type Config struct {
 	// Reservations returns how many the group holds for the sessions of each group, and
 	// the counter from which it gives tokens. It returns none unless this voter leads.
 	Reservations func() (byGroup []int, counter uint64)
-	// Store, if it is not nil, calls read on the store's goroutine if this voter leads, and reports whether it has. Pools need it.
-	Store func(read func(*session.Store)) bool
+	// Store, if it is not nil, calls read on the store's goroutine, and reports whether this voter led then. Pools need it.
+	Store func(read func(store *session.Store, leads bool)) bool
 	// Leads, if it is not nil, can be read while this voter leads. It spares a follower its wake-ups.
 	Leads <-chan struct{}
 	// Credentials returns what the sweeper needs at a group's leader on a host; either may be empty.

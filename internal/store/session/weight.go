@@ -51,10 +51,12 @@ func (op *Op) Weight(recordBytes func(key []byte) int) int {
 	case by == byVerb:
 		return weight + op.verbWeight(recordBytes(op.Key))
 	case by == byParts:
+		grown := 0 // by earlier counters, which may share a hash
 		for _, part := range op.Parts() {
 			weight += KeyWeight + 2*labelsWeight(part.Labels) // it is checked, and then made
 			if part.Kind == Edit {
-				weight += 2 * part.verbWeight(recordBytes(part.Key)+len(op.Value))
+				weight += 2 * part.verbWeight(recordBytes(part.Key)+grown)
+				grown += part.growth()
 			}
 		}
 	case by == byHeirs && len(op.Labels) > 0:
