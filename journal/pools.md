@@ -52,7 +52,7 @@ A taker has ten seconds, where a writer of other aliases has two. A revocation r
 have one hash slot. So the usual sweeper passes over pools, or it would spoil every value that was taken ahead.
 
 At first only a leader noted which tokens were that old, so each change of leader began the ten seconds again. In a minute of the outside check's faults, values were
-then reused only 13 times. Followers now note it too, which wakes them every 14 s.
+then reused only 13 times. Followers now note it too, which wakes them every 14 s, and the same scenario reused 47.
 
 ## Values that are kept ready
 

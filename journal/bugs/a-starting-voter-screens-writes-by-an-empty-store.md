@@ -6,8 +6,9 @@
 
 **Cause.** The front end judges a write as it parses it. A process that had no store yet held such a write, came to lead, and proposed it.
 
-**Fix.** The leader refuses those with `TRYAGAIN`.
+**Fix.** The leader refuses those with `TRYAGAIN`. At first that missed the writes which the front end had already decided against, since those are only recalled, as reads.
+So the outside check's `pools` scenario saw `ERR ... needs feature level 7` from a fleet that had it. `IFOWNER` and `AFTER` could get the same.
 
 **Cost.** A write that reaches a restarting group's next leader early is sent once more.
 
-**Test.** `TestAWriteThatWasScreenedByAStartingVoterIsNotApplied`.
+**Test.** `TestAWriteThatWasScreenedByAStartingVoterIsNotApplied` and `TestAWriteThatAStartingVoterWouldRejectIsTriedAgain`.

@@ -9,23 +9,34 @@ import (
 )
 
 func TestAWriteThatWasScreenedByAStartingVoterIsNotApplied(t *testing.T) {
+	expectScreenedRefused(t, (*session.Batch).Add)
+}
+
+// The front end only recalls a write that it means to refuse, as for a feature level that the empty store lacks.
+func TestAWriteThatAStartingVoterWouldRejectIsTriedAgain(t *testing.T) {
+	expectScreenedRefused(t, (*session.Batch).AddRecall)
+}
+
+func expectScreenedRefused(t *testing.T, add func(*session.Batch, *session.Op)) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
 		five := []*Process{a, b, c, d, e}
 		kill(five...)
 		restartAll(five)
-		sent, refused := 0, 0
+		sent, refused, write := 0, 0, &session.Op{Kind: session.Set, Key: []byte("early")}
 		for range 1000 {
 			for _, p := range five {
 				p.input(func(now time.Duration) {
 					if p.voter.Sessions().Level() > session.FirstLevel {
 						return
 					}
-					request := voter.NewRequest(&session.Op{Kind: session.Set, Key: []byte("early")}, func(_ *session.Result, refusal *voter.Refusal) {
+					request := voter.NewRequest(write, func(_ *session.Result, refusal *voter.Refusal) {
 						if refusal != nil {
 							refused++
 						}
 					})
+					request.Batch.Reset()
+					add(&request.Batch, write)
 					request.Screened = true
 					sent++
 					p.voter.Submit(now, request)

@@ -14,7 +14,7 @@ func (v *Voter) Submit(now time.Duration, r *Request) {
 	v.clock.Now = now
 	r.deadline, r.lost = v.clock.WaitForLeader(), false
 	m := v.member()
-	r.misjudged = r.Screened && len(r.Writes()) > 0 && (m == nil || !m.hasRoster())
+	r.misjudged = r.Screened && (m == nil || !m.hasRoster()) && (len(r.Writes()) > 0 || r.HasRecalls())
 	r.beginWait(now)
 	v.queue.push(r)
 	switch l := v.leader(); {

@@ -3,6 +3,7 @@ package session
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/store/binfmt"
@@ -38,6 +39,9 @@ func (b *Batch) AddRecall(write *Op) {
 	b.order = append(b.order, recall)
 	b.reads = appendOp(b.reads, write)
 }
+
+// HasRecalls reports whether any op was added by AddRecall.
+func (b *Batch) HasRecalls() bool { return slices.Contains(b.order, recall) }
 
 // Reset empties the batch and keeps its memory.
 func (b *Batch) Reset() { *b = Batch{writes: b.writes[:0], reads: b.reads[:0], order: b.order[:0]} }
