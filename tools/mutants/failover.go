@@ -135,7 +135,13 @@ var failoverMutants = []mutant{
 		{"tuning/succession/succession.go", "i != s.Me && s.Pinger.avoids(i) }", "i != s.Me && (s.Pinger.avoids(i) || s.Names.Reach(s.group.Seat(i.Slot).Voter.Process) != 0) }"},
 	}},
 	{"an overworked leader hands over", "TestALeaderThatIsSlowedByItsClientsStays", []edit{
-		{"tuning/succession/succession.go", "s.Overworked() &&", "false &&"},
+		{"tuning/succession/succession.go", "!table.hasRoom(i.Slot, s.Pinger.work)", "false"},
+	}},
+	{"a leader hands over to a full machine", "TestALeaderThatWaitsForAProcessorLeavesOnlyForAMachineWithRoom", []edit{
+		{"tuning/succession/latency.go", "+float64(t.busy[slot])/100", ""},
+	}},
+	{"a leader's stalls are forgotten", "TestLeadershipStaysAwayFromAVoterThatKeepsStalling", []edit{
+		{"tuning/succession/avoid.go", "r.lapses > 1 &&", "false &&"},
 	}},
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
 		{"tuning/succession/succession.go", "table.Slower(s.preferred.Slot, s.Me.Slot, (s.leeway(s.Me.Slot)+s.detour(s.preferred.Slot, s.Me.Slot))*2/3)", "false"},

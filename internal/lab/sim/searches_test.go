@@ -5,7 +5,7 @@ import (
 )
 
 func playSearches(t *testing.T, script func(*World)) {
-	count := seedsByTier(2, 60)
+	count := seedsByTier(5, 60)
 	tally := play(t, count, WithSearches(script))
 	if *seeds == "" && (tally["client: sessions found"] == 0 || tally["client: lookups swept"] == 0) {
 		t.Error("no search found anything, or no lookup was swept")

@@ -253,6 +253,7 @@ func (w *logWriter) flush(maintaining bool) {
 		w.timer.Ended(batch.snapshot != nil)
 		w.written(&batch)
 	}
+	job.Run = w.timer.Timed(job.Run)
 	w.out.Jobs = append(w.out.Jobs, job)
 }
 

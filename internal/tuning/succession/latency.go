@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -52,6 +53,8 @@ type latencyTable struct {
 	shape   roster.Shape
 	usual   [roster.MaxSlots]Latencies
 	holdUps holdUpTable
+	// busy has the share of each voter's processors that is in use, in percent.
+	busy [roster.MaxSlots]uint8
 }
 
 // Cost estimates how long a round would take if a slot led: the time for its own
@@ -78,8 +81,26 @@ func (t *latencyTable) Cost(leader int) time.Duration {
 // SyncsTooSlowly reports whether a slot's syncs take longer than can be measured, so that its Cost may be far too low.
 func (t *latencyTable) SyncsTooSlowly(slot int) bool { return t.usual[slot][slot] >= longestSample }
 
-// waitsForOwnDisk reports whether a slot's Cost is that of its own syncs, and not of its round trips.
-func (t *latencyTable) waitsForOwnDisk(slot int) bool { return t.Cost(slot) == t.usual[slot][slot] }
+// hasRoom reports whether a slot could take on work that fills so many processors, and not be delayed by it.
+// Work comes in bursts, so that takes far more room than its average. No machine has room for a third of
+// a processor, since one thread does most of it.
+func (t *latencyTable) hasRoom(slot int, work float64) bool {
+	return 3*work+float64(t.busy[slot])/100 < 1
+}
+
+// SyncsSlower reports whether a's syncs alone take longer than b's rounds would, by more than a margin.
+func (t *latencyTable) SyncsSlower(a, b int, margin time.Duration) bool {
+	return t.Cost(b) != 0 && t.usual[a][a] > t.tailCost(b)+margin
+}
+
+// compare says, for the log, why a leader has lost to another slot.
+func (t *latencyTable) compare(leader, other int) string {
+	text := fmt.Sprintf("a round would take %v, and takes %v here", t.Cost(other), t.Cost(leader))
+	if t.holdUps.penalty(leader) > 0 {
+		text += ", where messages are often held up"
+	}
+	return text
+}
 
 // Slower reports whether both slots have reported, and a would be slower than b by more than a margin.
 func (t *latencyTable) Slower(a, b int, margin time.Duration) bool {

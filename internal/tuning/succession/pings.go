@@ -14,6 +14,7 @@ type Ping struct {
 	Latencies  Latencies     `json:",omitzero"`
 	HoldUps    HoldUps       `json:",omitzero"`
 	Slow       bool          `json:",omitzero"`
+	Busy       uint8         `json:",omitzero"` // percent of the sender's processors
 }
 
 // Only one ping in pingsPerReport has HoldUps, which take long to parse.
@@ -27,6 +28,8 @@ type Pinger struct {
 	Slot int
 	// Send sends a ping to a slot's voter.
 	Send func(slot int, p *Ping)
+	// Processors returns how many this process has lately used, and the busy share of all that it may use. It may be nil.
+	Processors func() (used, busy float64)
 
 	until, next time.Duration
 	sent        int
@@ -34,17 +37,16 @@ type Pinger struct {
 	meter       latencyMeter
 	holdUps     holdUpMeter
 	table       latencyTable
-	avoided     [roster.MaxSlots]struct {
-		who   roster.Incarnation
-		until time.Duration
-	}
+	// work is the most processors that this process has used in the measurement.
+	work    float64
+	records [roster.MaxSlots]record
 }
 
 // runUntil begins a measurement, or prolongs the one under way.
 func (p *Pinger) runUntil(t time.Duration) {
 	if p.Now >= p.until {
 		p.meter, p.holdUps, p.table = latencyMeter{}, holdUpMeter{}, latencyTable{shape: p.Shape}
-		p.next = max(p.next, p.Now)
+		p.next, p.work = max(p.next, p.Now), 0
 	}
 	p.until = t
 }
@@ -61,6 +63,10 @@ func (p *Pinger) Work(unfit bool) {
 	p.next = max(p.next, p.Now-p.interval()/2) + p.interval()
 	p.meter.Add(p.Slot, p.Disk.Sync)
 	ping := &Ping{Sent: p.Now, Latencies: p.meter.Usual(p.Now)}
+	if p.Processors != nil {
+		used, busy := p.Processors()
+		p.work, ping.Busy = max(p.work, used), uint8(100*min(max(busy, 0), 1))
+	}
 	p.sent++
 	if p.sent%pingsPerReport == 0 {
 		ping.HoldUps = p.holdUps.counts
@@ -70,7 +76,7 @@ func (p *Pinger) Work(unfit bool) {
 }
 
 func (p *Pinger) enter(slot int, ping *Ping) {
-	p.table.usual[slot] = ping.Latencies
+	p.table.usual[slot], p.table.busy[slot] = ping.Latencies, ping.Busy
 	if ping.HoldUps != (HoldUps{}) {
 		p.table.holdUps.of[slot] = ping.HoldUps
 	}
@@ -113,22 +119,4 @@ func (p *Pinger) Receive(from roster.Incarnation, leads bool, ping *Ping) {
 		p.enter(from.Slot, ping)
 		p.Send(from.Slot, &Ping{Echo: ping.Sent})
 	}
-}
-
-// avoid keeps this member from handing leadership to an incarnation for a while.
-func (p *Pinger) avoid(i roster.Incarnation) {
-	p.avoided[i.Slot].who, p.avoided[i.Slot].until = i, p.Now+p.Timing.Avoid
-}
-
-func (p *Pinger) countAvoided() (n int) {
-	for _, a := range p.avoided {
-		if p.Now < a.until {
-			n++
-		}
-	}
-	return n
-}
-
-func (p *Pinger) avoids(i roster.Incarnation) bool {
-	return p.avoided[i.Slot].who == i && p.Now < p.avoided[i.Slot].until
 }

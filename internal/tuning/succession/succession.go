@@ -5,7 +5,6 @@
 package succession
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -31,8 +30,6 @@ type Config struct {
 	Names      *directory.Names
 	Pinger     *Pinger
 	Rounds     *timers.Rounds
-	// Overworked, if set, reports whether this process is working hard, and is given the processor time for it.
-	Overworked func() bool
 }
 
 // A Succession lasts for one leader's term.
@@ -102,6 +99,7 @@ func (s *Succession) Review(healthy []roster.Incarnation, leader Standing) {
 		s.handToOneOf(slices.DeleteFunc(slices.Clone(reachable), s.shuns), "its site is out of service")
 	}
 	s.sending = leader.Sending
+	s.Pinger.prolongProbations(reachable)
 	s.yieldToPreferred(reachable, leader)
 	s.compareIfSlow(leader.HeldUp)
 }
@@ -159,7 +157,7 @@ func (s *Succession) Work() {
 	if step == notComparing || s.Now < s.stepEnds {
 		return
 	}
-	s.step, table.holdUps.yielded = notComparing, s.Pinger.countAvoided()
+	s.step, table.holdUps.yielded = notComparing, s.Pinger.countSlow()
 	switch faster, lost := s.muchFasterVoter(); {
 	case s.sending:
 		s.preferredAt = min(s.preferredAt, s.Now)
@@ -169,8 +167,7 @@ func (s *Succession) Work() {
 		s.step, s.stepEnds = pausing, s.Now+6*s.Timing.Heartbeat // by then the followers' samples begin afresh
 	case lost:
 		s.Pinger.pingAll(&Ping{Slow: true})
-		s.handTo(faster, fmt.Sprintf("a round would take %v, and takes %v here",
-			table.tailCost(faster.Slot), table.tailCost(s.Me.Slot)))
+		s.handTo(faster, table.compare(s.Me.Slot, faster.Slot))
 	case step != measuringReturn && !s.prolonged && table.holdUps.exceed(s.Me.Slot, 1):
 		s.step, s.stepEnds, s.prolonged = step, s.Now+s.comparisonTime()/2, true
 		s.Pinger.until = s.stepEnds
@@ -205,14 +202,16 @@ func (s *Succession) detour(home, away int) time.Duration {
 func (s *Succession) shuns(i roster.Incarnation) bool { return s.Preference.Shunned[i.Slot] }
 
 // muchFasterVoter returns the most preferred voter to which this leader has lost the last measurement.
-// A leader whose own work delays its pings has lost to nobody, since that work would follow leadership.
+// Its own work would follow leadership, and so would the delays that the work causes. So against a voter
+// that has no room for that work, only its disk counts.
 func (s *Succession) muchFasterVoter() (roster.Incarnation, bool) {
-	if s.Overworked != nil && s.Overworked() && !s.Pinger.table.waitsForOwnDisk(s.Me.Slot) {
-		return roster.Incarnation{}, false
-	}
+	table := &s.Pinger.table
 	for _, i := range s.group.Healthy(false) {
-		margin := s.leeway(i.Slot) + s.detour(s.Me.Slot, i.Slot)
-		if !s.unreachable(i) && !s.Pinger.avoids(i) && !s.shuns(i) && s.Pinger.table.Slower(s.Me.Slot, i.Slot, margin) {
+		margin, slower := s.leeway(i.Slot)+s.detour(s.Me.Slot, i.Slot), table.Slower
+		if !table.hasRoom(i.Slot, s.Pinger.work) {
+			slower = table.SyncsSlower
+		}
+		if !s.unreachable(i) && !s.Pinger.avoids(i) && !s.shuns(i) && slower(s.Me.Slot, i.Slot, margin) {
 			return i, true
 		}
 	}
