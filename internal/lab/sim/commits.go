@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -226,15 +227,22 @@ func (r *referee) seated(slot int) {
 	r.silent[slot] = p.vanished || p.dead && p.socket.private
 }
 
+// holdsID reports whether the data of an entry has a write's ID.
+func holdsID(data, id []byte) bool {
+	_, writes := session.CutLevel(data[min(len(data), replica.HeaderSize):])
+	_, writes = session.CutIDWindow(writes)
+	return bytes.Contains(session.Outline(writes), id)
+}
+
 // saved reports whether a committed entry holds a write's ID.
 func (r *referee) saved(id []byte) bool {
 	for _, data := range slices.Backward(r.applied) { // a fenced era may answer on a receipt from before
-		if bytes.Contains(data, id) {
+		if holdsID(data, id) {
 			return true
 		}
 	}
 	for _, c := range slices.Backward(r.history) {
-		if bytes.Contains(c.data, id) {
+		if holdsID(c.data, id) {
 			return true
 		}
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -82,11 +81,11 @@ func (r *referee) gaveUp(era witness.Founding, at witness.Position) bool {
 func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
 	for _, c := range calls {
 		holdsIt := func(e committed) bool {
-			return bytes.Contains(e.data, c.Op.ID) || bytes.Contains(e.inherited.GetData(), c.Op.ID)
+			return holdsID(e.data, c.Op.ID) || holdsID(e.inherited.GetData(), c.Op.ID)
 		}
 		inFoundersLog := func() bool { // which may have entries that a later leader had overwritten
 			entries := slices.Collect(maps.Values(r.inheritances[r.roster.Era]))
-			return slices.ContainsFunc(entries, func(e *pb.Entry) bool { return bytes.Contains(e.GetData(), c.Op.ID) })
+			return slices.ContainsFunc(entries, func(e *pb.Entry) bool { return holdsID(e.GetData(), c.Op.ID) })
 		}
 		if !c.Answered || c.group != r.world || !r.gaveUp(r.roster.Founding().Name(), c.at) {
 			kept = append(kept, c)
@@ -100,7 +99,7 @@ func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
 // mayHaveAdopted reports whether a write was once sent at an index that a founder has filled from the records' tails, which are encrypted.
 func (r *referee) mayHaveAdopted(id []byte) bool {
 	for at, data := range r.appended {
-		if r.adopted[at.Index] && bytes.Contains(data, id) {
+		if r.adopted[at.Index] && holdsID(data, id) {
 			return true
 		}
 	}

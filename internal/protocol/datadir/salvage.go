@@ -7,6 +7,7 @@ import (
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -15,6 +16,7 @@ import (
 type Salvage struct {
 	*replica.Replica
 	Manifest Manifest
+	Audience session.Audience
 	// Stored is where the data directory's log should end, at the least.
 	Stored storage.EntryID
 	// Unacknowledged means that it was a learner which had yet to store its first snapshot.
@@ -43,7 +45,7 @@ func (d *Dir) WriteSalvage(s *Salvage, segmentReplies uint64) error {
 	found, err := d.ScanLogs()
 	needless := err == nil && s.intactIn(&found)
 	if s.Applied.Index > 0 {
-		snapshot, view := s.Snapshot(segmentReplies)
+		snapshot, view := s.Snapshot(segmentReplies, s.Audience)
 		defer view.Close()
 		record := storage.Record{Term: s.Manifest.Term, Commit: s.Applied.Index, Entries: s.Tail}
 		if err := d.Own.Reset(snapshot, record); err != nil {

@@ -50,7 +50,7 @@ func leaveLog(t *testing.T, disk *memfs.Disk, m Manifest, r *replica.Replica) {
 	d := processOn(disk)
 	defer d.Close()
 	succeed(t, d.Begin(m))
-	snapshot, view := r.WholeSnapshot()
+	snapshot, view := r.WholeSnapshot(nil)
 	defer view.Close()
 	succeed(t, d.Own.Reset(snapshot, storage.Record{Term: r.Applied.Term, Commit: r.Applied.Index}))
 }

@@ -67,7 +67,7 @@ func joining(m Manifest, r *replica.Replica) func(*Dir) {
 			return
 		}
 		_ = d.Reclaimer()()
-		snapshot, view := r.WholeSnapshot()
+		snapshot, view := r.WholeSnapshot(nil)
 		defer view.Close()
 		if d.Own.Reset(snapshot, storage.Record{Term: r.Applied.Term, Commit: r.Applied.Index}) != nil ||
 			d.Amend(func(m *Manifest) { m.Seated = true }) != nil || d.Pruner(r.Roster, r.Applied)() != nil || !d.HasSetAside() {

@@ -31,7 +31,7 @@ func TestALogWithAMalformedEntryIsAnErrorAndNoPanic(t *testing.T) {
 	own, err := dir.Begin(nil)
 	require.NoError(t, err)
 	defer own.Close()
-	snapshot, view := r.WholeSnapshot()
+	snapshot, view := r.WholeSnapshot(nil)
 	defer view.Close()
 	cutShort := append(Header{Proposer: r.Roster.VoterOf(0).RaftID()}.Append(nil), 1)
 	entry := &pb.Entry{Term: new(uint64(1)), Index: new(uint64(2)), Data: cutShort}

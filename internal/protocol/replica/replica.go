@@ -30,6 +30,8 @@ type Replica struct {
 	Tail []*pb.Entry
 	// Trail ends with the last entry that was applied before a Raft node took the replica over.
 	Trail Trail
+	// Void is the index of the last entry that this process has found void, or zero. See [session.Store.ApplyEntry].
+	Void uint64
 
 	source source
 }
@@ -56,8 +58,9 @@ func (r *Replica) Apply(e *pb.Entry) *pb.ConfChange {
 		return cc
 	}
 	if h, writes, ok := r.Open(e); ok {
-		r.Enter(h)
-		r.Sessions.Apply(writes)
+		if r.Sessions.ApplyEntry(writes, func() { r.Enter(h) }) {
+			r.Void = r.Applied.Index
+		}
 	}
 	return nil
 }
@@ -138,15 +141,16 @@ func (r *Replica) Empty(restoreID string, isLate func(*roster.Roster, session.Re
 
 // Snapshot captures the state at Applied, with remembered replies in segments
 // of the given length. Whoever reads the snapshot closes the view.
-func (r *Replica) Snapshot(segmentReplies uint64) (storage.Snapshot, *session.View) {
-	s, view := r.WholeSnapshot()
+func (r *Replica) Snapshot(segmentReplies uint64, audience session.Audience) (storage.Snapshot, *session.View) {
+	s, view := r.WholeSnapshot(audience)
 	s.FirstReplySegment, s.ReplySegments = view.SplitReplies(segmentReplies)
 	return s, view
 }
 
 // WholeSnapshot is Snapshot with no reply segments.
-func (r *Replica) WholeSnapshot() (storage.Snapshot, *session.View) {
+func (r *Replica) WholeSnapshot(audience session.Audience) (storage.Snapshot, *session.View) {
 	view := r.Sessions.View()
+	view.Compress(audience, true)
 	return storage.Snapshot{At: r.Applied, Meta: binfmt.JSON(meta{&r.Roster, r.TailKey}), Next: view.Next}, view
 }
 

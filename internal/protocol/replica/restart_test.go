@@ -27,7 +27,7 @@ func BenchmarkRestart(b *testing.B) {
 	save := func(r *Replica) *storage.Writer {
 		own, err := dir.Begin(nil)
 		check(err)
-		snapshot, view := r.Snapshot(segmentReplies)
+		snapshot, view := r.Snapshot(segmentReplies, nil)
 		defer view.Close()
 		check(own.Reset(snapshot, storage.Record{Term: 1, Commit: r.Applied.Index}))
 		return own

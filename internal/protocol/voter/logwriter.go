@@ -48,6 +48,8 @@ type logWriter struct {
 	durable, found storage.EntryID
 	// savedWork is the sessions' HiddenWork when a snapshot was last taken for the disk.
 	savedWork int64
+	// shrinkage is that of the last snapshot that it has written, or 1.
+	shrinkage float64
 	// overrun is how much has been appended while the present background maintenance has run.
 	overrun int64
 	// logged is how much has been appended since a snapshot was last taken for the disk, which may be long before it is begun.
@@ -64,7 +66,7 @@ type logWriter struct {
 type write struct {
 	dirty    bool // there is something to write
 	snapshot *storage.Snapshot
-	release  func() // of the snapshot
+	view     *session.View // of the snapshot
 	// source, if set, is a log in an older subdirectory. With the entries of sinceSource, it can stand for the snapshot.
 	source      *storage.LogInfo
 	sinceSource []*pb.Entry
@@ -78,7 +80,7 @@ type write struct {
 func newLogWriter(
 	n *node, own *storage.Writer, found storage.EntryID, tail []*pb.Entry, send func(*pb.Message),
 ) *logWriter {
-	w := &logWriter{node: n, own: own, found: found, send: send, hardTerm: n.term, commit: n.Applied.Index}
+	w := &logWriter{node: n, own: own, found: found, send: send, hardTerm: n.term, commit: n.Applied.Index, shrinkage: 1}
 	w.timer.Clock, w.next.dirty = n.clock, true
 	w.nextScrub = n.clock.NextScrub()
 	if n.Applied.Index > 0 {
@@ -91,7 +93,7 @@ func newLogWriter(
 // snapshot captures the replica for the disk.
 func (w *logWriter) snapshot() (storage.Snapshot, *session.View) {
 	w.savedWork, w.logged, w.changes = w.Sessions.HiddenWork(), 0, 0
-	return w.Snapshot(w.cfg.Limits.SegmentReplies)
+	return w.Snapshot(w.cfg.Limits.SegmentReplies, w.audience())
 }
 
 // checkpointDue reports whether a restart would have too much to replay, or the log takes too much room.
@@ -104,15 +106,15 @@ func (w *logWriter) checkpointDue(pruned bool) bool {
 	if pruned && flow.ManyChanges(w.me.Slot, w.changes, s.Bytes()-s.ReplyBytes()) {
 		return true
 	}
-	return w.cfg.Limits.CheckpointDue(w.me.Slot, grown, s.HiddenWork()-w.savedWork, s.Bytes()-s.ReplyBytes())
+	return w.cfg.Limits.CheckpointDue(w.me.Slot, grown, s.HiddenWork()-w.savedWork, int64(w.shrinkage*float64(s.Bytes()-s.ReplyBytes())))
 }
 
 // reset makes the next write start the log afresh, from a snapshot of the replica. That is one file,
 // with no reply segments, until the next checkpoint. Each segment costs syncs, and nothing is acknowledged meanwhile.
 func (w *logWriter) reset() {
 	w.savedWork, w.logged, w.changes = w.Sessions.HiddenWork(), 0, 0
-	snapshot, view := w.WholeSnapshot()
-	w.next.snapshot, w.next.release = &snapshot, view.Close
+	snapshot, view := w.WholeSnapshot(w.audience())
+	w.next.snapshot, w.next.view = &snapshot, view
 	w.next.dirty, w.next.entries = true, nil
 	w.next.source, w.next.sinceSource = w.TakeSource()
 	if !w.isLarge() {
@@ -124,7 +126,7 @@ func (w *logWriter) reset() {
 
 // install runs in a Job. It reports whether it has kept the source's files, and so has neither written the snapshot nor reclaimed room.
 func (w *logWriter) install(batch *write, record storage.Record) (kept bool, err error) {
-	defer batch.release()
+	defer batch.view.Close()
 	if batch.source != nil {
 		continued := record
 		continued.Entries = slices.Concat(batch.sinceSource, record.Entries)
@@ -244,6 +246,7 @@ func (w *logWriter) flush(maintaining bool) {
 	job.then = func() {
 		w.writing = nil
 		if batch.snapshot != nil {
+			w.shrinkage = batch.view.Shrinkage()
 			w.outage.StoredSnapshot()
 		}
 		if kept {

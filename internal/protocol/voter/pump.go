@@ -142,6 +142,9 @@ func (m *member) apply(e *pb.Entry) {
 	if !own {
 		cc = m.Apply(e)
 	}
+	if m.Void == e.GetIndex() {
+		m.log.Error("none of an entry's writes was performed, since its leader had foreseen the sessions wrongly; report this as a bug", "index", m.Void)
+	}
 	m.observe(Event{Kind: Applied, Who: m.me, Term: e.GetTerm(), Entry: e, Roster: &m.Roster, Sessions: m.Sessions})
 	if e.GetType() != pb.EntryNormal {
 		m.notes.followList()

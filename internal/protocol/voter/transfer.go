@@ -59,6 +59,7 @@ const transferWindow = 4
 func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	ts.end(func(t *transfer) bool { return t.to == to })
 	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View()}
+	t.view.Compress(ts.audience(), false)
 	t.timer, t.probes = ts.clock.NewTransfer(ts.silences), 1
 	if ts.isLarge() && len(ts.Trail.Entries) > 0 {
 		t.trail, t.foundings = new(ts.wholeTrail()), ts.Roster.Foundings

@@ -89,7 +89,7 @@ func (m *member) salvage() *datadir.Salvage {
 	if m.stopped {
 		return nil
 	}
-	s := &datadir.Salvage{Replica: m.Replica, Manifest: m.dir.Manifest}
+	s := &datadir.Salvage{Replica: m.Replica, Manifest: m.dir.Manifest, Audience: m.audience()}
 	s.Stored = cmp.Or(m.writer.durable, m.writer.found)
 	s.Manifest.Term = max(s.Manifest.Term, m.term)
 	s.Unacknowledged = m.beganEmpty && m.writer.durable == storage.EntryID{}

@@ -46,7 +46,7 @@ func (s *server) newClients() *frontend.Service {
 		MaxBytes: s.budget.Store, GroupMaxBytes: s.storeLimit, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		IDWindow: s.cfg.Fleet.IDWindow(), Observe: s.observeRequest, Log: s.log,
 		GroupOfProof: s.groupOfProof,
-		Users:        s.credentials.Users, NeedTLS: s.needTLS, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
+		Users:        s.users, NeedTLS: s.needTLS, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
 	})
 }
 

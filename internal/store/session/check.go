@@ -16,7 +16,7 @@ import (
 // It must pass whatever any honest leader has ever logged, or that leader's followers would fall behind for good.
 // So it asks only for what Apply or a snapshot relies on, and ignores the fields that a kind does not use.
 
-// CheckEntry verifies that [CutLevel], [CutIDWindow] and [Store.Apply] can take some encoded ops.
+// CheckEntry verifies that [CutLevel], [CutIDWindow] and [Store.ApplyEntry] can take some encoded ops.
 func CheckEntry(ops []byte) error {
 	var op Op
 	d := newDecoder(ops)
@@ -28,11 +28,22 @@ func CheckEntry(ops []byte) error {
 			return fmt.Errorf("it has feature level %d, and this build has only %d: upgrade this voter", op.Limit, NewestLevel)
 		}
 	}
+	if isCompressed(d.Rest()) {
+		return checkCompressed(d.Rest())
+	}
 	for d.More() {
-		d.fields(&op)
-		if err := op.check(); err != nil && !d.Failed() {
-			return fmt.Errorf("a write of kind %d: %w", op.Kind, err)
+		if err := d.check(&op); err != nil {
+			return err
 		}
+	}
+	return need(!d.Failed(), errCutShort)
+}
+
+// check decodes the next op, and verifies it.
+func (d *decoder) check(op *Op) error {
+	d.fields(op)
+	if err := op.check(); err != nil && !d.Failed() {
+		return fmt.Errorf("a write of kind %d: %w", op.Kind, err)
 	}
 	return need(!d.Failed(), errCutShort)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"example.com/muster/internal/store/compress"
 )
 
 // Loader rebuilds a store from the chunks of a View. It checks the structure
@@ -14,6 +16,8 @@ type Loader struct {
 	items uint64
 	last  uint64 // the type of the last item
 	err   error
+
+	decoder compress.Decoder
 
 	subscribed int       // how many consumers have been given their subscriptions
 	parcels    []*parcel // in the order of the item that lists them
@@ -28,7 +32,7 @@ func NewLoader() *Loader {
 
 // Add takes the next chunk, and does not keep it. An error is final.
 func (l *Loader) Add(chunk []byte) error {
-	for d := newDecoder(chunk); d.More() && l.err == nil; {
+	for d := newDecoder(l.expand(chunk)); d.More() && l.err == nil; {
 		err := l.item(&d)
 		if d.Failed() {
 			err = errors.New("it is cut short")

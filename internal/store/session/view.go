@@ -86,6 +86,10 @@ type View struct {
 	ended, closed bool
 	items         uint64
 
+	mayCompress    bool
+	compressor     *chunkCompressor // nil unless Compress has been called
+	encoded, given int64            // the bytes of its chunks so far, before compression and after
+
 	head                   [][]byte // the items before the events, already encoded and divided into chunks
 	tenures                []tenureRun
 	pieces                 []savedPiece
@@ -165,7 +169,7 @@ func (s *Store) View() *View {
 		head, items = append(cut(head), item...), items+1
 	}
 	return &View{
-		head: append(full, head), items: items, pieces: pieces,
+		head: append(full, head), items: items, pieces: pieces, mayCompress: s.level >= CompressionLevel,
 		tenures:  slices.Collect(s.moves.tenures.runs(keyspace.Range{Last: keyspace.HashSlots - 1})),
 		events:   s.feed.events.clone(),
 		selected: s.selective.save(),
@@ -187,13 +191,24 @@ func (v *View) Next(buf []byte) []byte {
 	if v.closed {
 		panic("session: a view was closed while it was still being read")
 	}
-	buf = buf[:0]
+	if v.compressor != nil {
+		buf = v.nextCompressed(buf[:0])
+	} else {
+		buf = v.fill(buf[:0])
+	}
+	v.given += int64(len(buf))
+	return buf
+}
+
+// fill appends the next chunk to an empty buf.
+func (v *View) fill(buf []byte) []byte {
 	if len(v.head) > 0 {
 		buf, v.head = append(buf, v.head[0]...), v.head[1:] // any but the last fills the chunk
 	}
 	for ; len(buf) < chunkBytes && !v.ended; v.items++ {
 		buf = v.appendItem(buf)
 	}
+	v.encoded += int64(len(buf))
 	return buf
 }
 
@@ -222,7 +237,9 @@ func (v *View) appendItem(buf []byte) []byte {
 		return buf
 	}
 	if p, encoded := v.sessions.next(); encoded != nil {
-		return binfmt.AppendBytes(binfmt.AppendNumbers(buf, itemSession, uint64(p)), encoded)
+		buf = binfmt.AppendBytes(binfmt.AppendNumbers(buf, itemSession, uint64(p)), encoded)
+		v.compressor.sawSession(buf, encoded)
+		return buf
 	}
 	if p, encoded := v.reservations.next(); encoded != nil {
 		return binfmt.AppendBytes(binfmt.AppendNumbers(buf, itemReservation, uint64(p)), encoded)
@@ -242,6 +259,7 @@ func (v *View) Close() {
 	defer v.mu.Unlock()
 	if !v.closed {
 		v.closed = true
+		v.compressor = nil
 		v.sessions.release()
 		v.reservations.release()
 		v.pieces, v.events, v.selected, v.replies, v.held = nil, list[[]byte]{}, savedEvents{}, replyQueue{}, replyQueue{}

@@ -15,10 +15,14 @@ import (
 // are never read as records, because they have another salt. And a reader that still has the old
 // file open finds that its preamble has changed, and scans again.
 
+// largestSpare bounds the old snapshot that is kept, as does the size of the new one. A large one is seldom replaced,
+// so the voters that share a disk need room for two only while they are writing one.
+const largestSpare = 128 << 20
+
 // keepSpares turns obsolete files into spares. The first of them is the old snapshot. It keeps about
 // as many spares as the log used files since the last checkpoint, so they do not raise peak disk use.
 func (o *Writer) keepSpares(obsolete []logFile, snapshotBytes int64) error {
-	if old := obsolete[0]; old.info.Size > 2*snapshotBytes+o.dir.SegmentBytes { // the store has shrunk
+	if old := obsolete[0]; old.info.Size > min(2*snapshotBytes+o.dir.SegmentBytes, largestSpare) {
 		if err := o.drop(obsolete[:1], false); err != nil {
 			return err
 		}

@@ -50,6 +50,9 @@ type Limits struct {
 	// SegmentReplies is how many remembered replies go in one reply segment, a file that successive snapshots share.
 	// Restarts keep those files, so it is part of the format.
 	SegmentReplies uint64
+	// CompressAll has a leader compress every entry, even if that makes it longer. It gains nothing, and is for
+	// the simulator, whose writes are too short to be compressed otherwise. See journal/compression.md.
+	CompressAll bool
 }
 
 // DefaultLimits suits groups of up to a few million sessions.

@@ -1,0 +1,78 @@
+package session
+
+import (
+	"fmt"
+
+	"example.com/muster/internal/store/compress"
+)
+
+// A chunk of a snapshot may be compressedMark, which is no type of item, and then the chunk as package compress has it.
+
+// A chunkCompressor compresses the chunks of one View.
+type chunkCompressor struct {
+	audience Audience
+	encoder  compress.Encoder
+	effort   effort
+	chunk    []byte
+	spans    []compress.Span
+}
+
+// Compress makes Next compress its chunks, if the store's level allows that. Thorough takes twice as long, and saves more.
+func (v *View) Compress(audience Audience, thorough bool) {
+	if v.mayCompress {
+		v.compressor = &chunkCompressor{audience: audience, encoder: compress.Encoder{Thorough: thorough}}
+	}
+}
+
+// Shrinkage returns the length of the chunks so far, as a share of what it would be without compression.
+func (v *View) Shrinkage() float64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return float64(v.given+1) / float64(v.encoded+1)
+}
+
+// nextCompressed is Next for a view that has a compressor.
+func (v *View) nextCompressed(buf []byte) []byte {
+	c := v.compressor
+	c.spans = c.spans[:0]
+	if c.effort.rests() {
+		return v.fill(buf)
+	}
+	c.chunk = v.fill(c.chunk[:0])
+	if c.audience == nil {
+		c.spans = append(c.spans, compress.Span{To: len(c.chunk)})
+	}
+	if len(c.chunk) <= compress.MaxText {
+		buf = c.encoder.Append(append(buf, compressedMark), c.chunk, c.spans)
+		if c.effort.paid(len(c.chunk), len(buf)) {
+			return buf
+		}
+	}
+	return append(buf[:0], c.chunk...)
+}
+
+// sawSession is told of each session's record, once that is at the end of a chunk.
+func (c *chunkCompressor) sawSession(chunk, encoded []byte) {
+	if c == nil || c.audience == nil {
+		return
+	}
+	var r record
+	r.parse(encoded)
+	end := len(chunk)
+	if r.typ != String {
+		end--
+	}
+	c.spans = append(c.spans, compress.Span{From: end - len(r.value), To: end, Window: c.audience(r.key)})
+}
+
+// expand returns a chunk's items, which are valid until the next call.
+func (l *Loader) expand(chunk []byte) []byte {
+	if l.err != nil || !isCompressed(chunk) {
+		return chunk
+	}
+	items, err := l.decoder.Decode(chunk[1:], compress.MaxText)
+	if err != nil {
+		l.err = fmt.Errorf("after item %d of the snapshot: %w", l.items, err)
+	}
+	return items
+}

@@ -1,0 +1,155 @@
+package session
+
+import (
+	"errors"
+	"sync"
+
+	"example.com/muster/internal/store/compress"
+)
+
+// An entry's writes may be compressed. Expanding them gives back the very same bytes, so no other rule of the store changes.
+//
+//	writes   | compressedMark | the outline, as package compress has it, after its length | padding |
+//	outline  the ops, some of which follow a diffMark
+//
+// The Value of a marked op is a version, XOR its Fence, and then a diff from the value that its session has just before
+// the entry. If any such session is absent then, or has another version, the entry is void: none of its writes is performed.
+// Every replica finds the same, since it has applied the same entries. So it does no harm if a leader foresees that state wrongly.
+//
+// Padding keeps the writes within maxExpansion times the entry's length. So the bounds on the
+// bytes of messages and logs also bound the time that it takes to apply them.
+const (
+	// These are no kinds of op.
+	compressedMark, diffMark = 127, 126
+	maxExpansion             = 16
+)
+
+// CompressionLevel is the feature level from which entries and snapshots may be compressed.
+const CompressionLevel = SeventhLevel
+
+// An expander is memory for expanding an entry.
+type expander struct {
+	compress.Decoder
+	writes, value []byte
+}
+
+var expanders = sync.Pool{New: func() any { return new(expander) }}
+
+func isCompressed(writes []byte) bool { return len(writes) > 0 && writes[0] == compressedMark }
+
+// outline returns the outline of compressed writes, and the most that those may expand to.
+func (x *expander) outline(writes []byte) (outline []byte, limit int, err error) {
+	d := newDecoder(writes[1:])
+	limit = min(maxExpansion*len(writes), compress.MaxText)
+	outline, err = x.Decode(d.Bytes(), limit)
+	return outline, limit, err
+}
+
+// Outline returns an entry's checked writes in a form in which all but their values can be searched for.
+func Outline(writes []byte) []byte {
+	if isCompressed(writes) {
+		writes, _, _ = new(expander).outline(writes)
+	}
+	return writes
+}
+
+var errDiff = errors.New("a diff is malformed, or stands for too much")
+
+// checkCompressed is CheckEntry's part for compressed writes.
+func checkCompressed(writes []byte) error {
+	x := expanders.Get().(*expander)
+	defer expanders.Put(x)
+	outline, left, err := x.outline(writes)
+	if err != nil {
+		return err
+	}
+	var op Op
+	for d := newDecoder(outline); d.More(); {
+		isDiffed, before := d.cutDiffMark(), len(d.Rest())
+		if err := d.check(&op); err != nil {
+			return err
+		}
+		left -= before - len(d.Rest())
+		if isDiffed {
+			diff := newDecoder(op.Value)
+			diff.Number()
+			size, ok := compress.SizeAfter(diff.Rest())
+			if !ok || diff.Failed() || size > MaxValue || !op.Kind.storesValue() {
+				return errDiff
+			}
+			left -= size - len(op.Value) - 2 // their lengths take one to three bytes
+		}
+	}
+	return need(left >= 0, compress.ErrMalformed)
+}
+
+func (d *decoder) cutDiffMark() bool {
+	if d.Rest()[0] != diffMark {
+		return false
+	}
+	d.Byte()
+	return true
+}
+
+// ApplyEntry calls enter, and then performs an entry's writes, unless it is void. They must have passed [CheckEntry].
+func (s *Store) ApplyEntry(writes []byte, enter func()) (isVoid bool) {
+	if isCompressed(writes) {
+		x := expanders.Get().(*expander)
+		defer expanders.Put(x)
+		writes, isVoid = s.expand(x, writes)
+	}
+	enter()
+	s.Apply(writes)
+	return isVoid
+}
+
+func (s *Store) expand(x *expander, writes []byte) (_ []byte, isVoid bool) {
+	outline, _, err := x.outline(writes)
+	if err != nil {
+		panic("session: an entry that has passed its check cannot be expanded")
+	}
+	x.writes = x.writes[:0]
+	for d := newDecoder(outline); d.More() && !isVoid; {
+		var isDiffed [lookahead]bool
+		ops := s.decoded[:0]
+		for len(ops) < lookahead && d.More() {
+			isDiffed[len(ops)] = d.cutDiffMark()
+			ops = d.appendDecoded(ops)
+		}
+		s.prefetch(ops)
+		for i := range ops {
+			if !isDiffed[i] {
+				x.writes = append(x.writes, ops[i].encoded...)
+			} else if !s.undiff(x, &ops[i].op) {
+				isVoid = true
+			}
+			ops[i].reset()
+		}
+	}
+	if isVoid {
+		return nil, true
+	}
+	return x.writes, false
+}
+
+func (s *Store) undiff(x *expander, op *Op) (ok bool) {
+	d, e := newDecoder(op.Value), lookUp(&s.sessions, op.Key)
+	if !e.found || e.version != d.Number()^op.Fence {
+		return false
+	}
+	x.value, ok = compress.AppendPatched(x.value[:0], e.value, d.Rest())
+	op.Value = x.value
+	x.writes = appendOp(x.writes, op)
+	return ok
+}
+
+// HasBases reports whether the entry that is to be applied next, and for which Compress returned these, is not void.
+// A session's value never changes without its version. So its leader can then perform the writes that it has, and expand nothing.
+func (s *Store) HasBases(bases Bases) bool {
+	for d := newDecoder(bases); d.More(); {
+		if e := lookUp(&s.sessions, d.Bytes()); !e.found || e.version != d.Number() {
+			return false
+		}
+	}
+	return true
+}
