@@ -52,6 +52,7 @@ func (m *member) check() error {
 	voters, learners := m.Roster.Members()
 	byNumber := func(a, b *round) int { return cmp.Compare(a.Number, b.Number) }
 	return cmp.Or(
+		holds(m.Void == 0, "no honest leader makes a void entry"),
 		holds(!m.stopped && !m.standing().Refused(), "a member has not been retired"),
 		holds(m.standing() == roster.Newer || m.Roster.Names(m.self, m.me),
 			"the roster names a member by its boot key"),

@@ -1,0 +1,228 @@
+package session
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/compress"
+)
+
+func randomBytes(seed byte, n int) []byte {
+	b := make([]byte, n)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(b)
+	return b
+}
+
+func encodeOps(ops ...Op) (writes []byte) {
+	for i := range ops {
+		writes = appendOp(writes, &ops[i])
+	}
+	return writes
+}
+
+func setOp(key string, value []byte) Op { return Op{Kind: Set, Key: []byte(key), Value: value} }
+
+func compressibleStore(ops ...Op) *Store {
+	s := New()
+	s.RaiseLevel(CompressionLevel)
+	s.Apply(encodeOps(ops...))
+	return s
+}
+
+func allChunks(view *View) (chunks [][]byte) {
+	defer view.Close()
+	for chunk := view.Next(nil); chunk != nil; chunk = view.Next(nil) {
+		chunks = append(chunks, chunk)
+	}
+	return chunks
+}
+
+func sameState(a, b *Store) bool {
+	return slices.EqualFunc(allChunks(a.View()), allChunks(b.View()), bytes.Equal)
+}
+
+// Several entries are in flight, as they are at a busy leader, while sessions are rewritten, deleted, handed on and expire.
+func TestCompressedEntriesHaveTheEffectOfTheirWrites(t *testing.T) {
+	type entry struct {
+		writes, compressed []byte
+		bases              Bases
+	}
+	for seed := range uint64(20) {
+		r, leader, follower := rand.New(rand.NewPCG(seed, 0)), compressibleStore(), compressibleStore()
+		var c Compressor
+		var log []entry
+		var applied, diffed int
+		p := Proposal{Settled: true}
+		if seed%2 == 1 {
+			p.Audience = func(key []byte) int { return int(key[len(key)-1]) }
+		}
+		for round := 1; round <= 300; round++ {
+			var ops []Op
+			for range 1 + r.IntN(20) {
+				n := r.IntN(200)
+				op := setOp(fmt.Sprint("key", n), fmt.Appendf(randomBytes(byte(n), 200), "%d%0200d", r.Int64()>>r.IntN(60), n))
+				switch r.IntN(300) / 10 {
+				case 0:
+					op = Op{Kind: Remove, Keys: [][]byte{op.Key}}
+				case 1:
+					op = Op{Kind: SetMany, Keys: [][]byte{op.Key, op.Value}}
+				case 2, 3, 4:
+					op.TTL = time.Duration(1+r.IntN(10)) * time.Second
+				}
+				ops = append(ops, op)
+			}
+			e := entry{writes: encodeOps(ops...)}
+			p.Round, p.Applied, p.LogTime = uint64(round), uint64(applied), time.Duration(round)*time.Second
+			e.compressed, e.bases = c.Compress(leader, e.writes, &p)
+			if e.compressed == nil {
+				e.compressed = e.writes
+			}
+			e.compressed, diffed = slices.Clone(e.compressed), diffed+min(len(e.bases), 1)
+			for log = append(log, e); len(log)-applied > r.IntN(5); applied++ {
+				e, now := log[applied], time.Duration(applied+1)*time.Second
+				if err := CheckEntry(e.compressed); err != nil {
+					t.Fatal(err)
+				}
+				if !leader.HasBases(e.bases) || follower.ApplyEntry(e.compressed, func() { follower.Advance(now) }) {
+					t.Fatalf("seed %d: entry %d is void", seed, applied+1)
+				}
+				leader.Advance(now)
+				leader.Apply(e.writes)
+			}
+		}
+		if !sameState(leader, follower) || diffed < 200 {
+			t.Fatalf("seed %d: the stores differ, or only %d entries had a diff", seed, diffed)
+		}
+	}
+}
+
+func TestAnEntryIsVoidEverywhereIfASessionIsNotAsItsLeaderForesaw(t *testing.T) {
+	value := randomBytes(1, 500)
+	for name, unforeseen := range map[string]Op{"rewritten": setOp("a", randomBytes(2, 500)), "deleted": {Kind: Remove, Keys: [][]byte{[]byte("a")}}} {
+		s, untouched := compressibleStore(setOp("a", value)), compressibleStore(setOp("a", value), unforeseen)
+		writes := encodeOps(setOp("b", []byte("new")), setOp("a", append(value, 'x')))
+		compressed, bases := new(Compressor).Compress(s, writes, &Proposal{Round: 1, Settled: true})
+		s.Apply(encodeOps(unforeseen))
+		entered := false
+		if s.HasBases(bases) || !s.ApplyEntry(compressed, func() { entered = true }) || !entered || !sameState(s, untouched) {
+			t.Errorf("a diff from a session that was %s took effect", name)
+		}
+	}
+}
+
+func TestNothingIsCompressedForBuildsThatCouldNotReadIt(t *testing.T) {
+	s, writes := New(), encodeOps(setOp("a", make([]byte, 5000)))
+	s.RaiseLevel(CompressionLevel - 1)
+	s.Apply(writes)
+	compressed, _ := new(Compressor).Compress(s, writes, &Proposal{Round: 1, Settled: true})
+	view := s.View()
+	view.Compress(nil, true)
+	if compressed != nil || slices.ContainsFunc(allChunks(view), isCompressed) {
+		t.Error("an entry or a snapshot is compressed")
+	}
+}
+
+func TestNoiseIsSeldomTriedAndNeverGrows(t *testing.T) {
+	s, c, tries := compressibleStore(), new(Compressor), 0
+	for round := range uint64(640) {
+		c.outline = nil
+		if compressed, _ := c.Compress(s, encodeOps(setOp("a", randomBytes(byte(round), 8000))), &Proposal{Round: round + 1}); compressed != nil {
+			t.Fatal("noise was compressed")
+		}
+		tries += min(len(c.outline), 1)
+	}
+	if tries > 20 {
+		t.Errorf("%d of 640 entries were tried", tries)
+	}
+}
+
+func TestAMalformedCompressedEntryIsRefused(t *testing.T) {
+	wrap := func(outline []byte, padding int) []byte {
+		text := new(compress.Encoder).Append(nil, outline, []compress.Span{{To: len(outline)}})
+		return append(binfmt.AppendBytes([]byte{compressedMark}, text), make([]byte, padding)...)
+	}
+	diffed := func(kind Kind, steps ...uint64) []byte {
+		return appendOp([]byte{diffMark}, &Op{Kind: kind, Key: []byte("a"), Value: binfmt.AppendNumbers([]byte{1}, steps...)})
+	}
+	zeros := encodeOps(setOp("a", make([]byte, MaxValue)))
+	honest, _ := new(Compressor).Compress(compressibleStore(), zeros, &Proposal{Round: 1})
+	for _, good := range [][]byte{honest, wrap(diffed(Set, 0, 0, 100), 0), wrap(diffed(Set, 0, 0, MaxValue), MaxValue/maxExpansion)} {
+		if err := CheckEntry(good); err != nil || !isCompressed(good) {
+			t.Fatal(err)
+		}
+	}
+	for name, entry := range map[string][]byte{
+		"only a mark":                   {compressedMark},
+		"cut short":                     honest[:20],
+		"a read":                        wrap(encodeOps(Op{Kind: Get}), 0),
+		"half an op":                    wrap(zeros[:40], 0),
+		"compressed twice":              wrap(wrap(nil, 0), 0),
+		"too short for its writes":      wrap(zeros, 0),
+		"too short for its diffs":       wrap(diffed(Set, 0, 0, MaxValue), 0),
+		"longer than any entry":         wrap(bytes.Repeat(diffed(Set, 0, 0, MaxValue), 5), MaxValue),
+		"a diff to a value too long":    wrap(diffed(Set, 0, 0, MaxValue+1), MaxValue),
+		"a diff that is cut short":      wrap(diffed(Set, 0, 0), 0),
+		"a diff of what is not a value": wrap(diffed(Patch, 0, 0, 10), 0),
+		"a mark with no op":             wrap([]byte{diffMark}, 0),
+		"a diff in a plain entry":       diffed(Set, 0, 0, 10),
+	} {
+		if CheckEntry(entry) == nil {
+			t.Errorf("%s: the entry passed", name)
+		}
+	}
+	s := compressibleStore(setOp("a", []byte("short")))
+	if !s.ApplyEntry(wrap(diffed(Set, 0, 0, 100), 0), func() {}) {
+		t.Error("a diff reached beyond its session's value")
+	}
+}
+
+func TestACompressedSnapshotLoadsAsTheSameStore(t *testing.T) {
+	s := compressibleStore(Op{Kind: Reserve, Key: []byte("alias"), Value: []byte("key")})
+	for i := range 3000 {
+		s.Apply(encodeOps(setOp(fmt.Sprint("key", i), fmt.Appendf(nil, `{"random":"%x","same":"%x"}`, randomBytes(byte(i), 20), randomBytes(0, 200)))))
+	}
+	for _, audience := range []Audience{nil, func(key []byte) int { return int(key[len(key)-1]) }} {
+		view, l := s.View(), NewLoader()
+		view.Compress(audience, true)
+		chunks := allChunks(view)
+		for _, chunk := range chunks {
+			_ = l.Add(chunk)
+		}
+		if loaded, err := l.Done(); err != nil || !sameState(s, loaded) || view.Shrinkage() > 0.3 {
+			t.Fatalf("it shrank to %.2f, and loads as another store, or not at all: %v", view.Shrinkage(), err)
+		}
+		if NewLoader().Add(chunks[0][:len(chunks[0])/2]) == nil {
+			t.Error("half a chunk was taken")
+		}
+	}
+}
+
+// One user writes a guess at another's value, key, owner or ID.
+func TestAGuessAtAnotherUsersDataDoesNotChangeAnyLength(t *testing.T) {
+	secret, filler := randomBytes(1, 48), make([]byte, 200)
+	lengths := func(victim Op, guess []byte, audience Audience) [2]int {
+		ops := []Op{victim, setOp("thief", slices.Concat(guess, filler)), setOp("third", make([]byte, 400))}
+		entry, _ := new(Compressor).Compress(compressibleStore(), encodeOps(ops...), &Proposal{Round: 1, Audience: audience})
+		view := compressibleStore(ops...).View()
+		view.Compress(audience, true)
+		return [...]int{len(entry), len(allChunks(view)[0])}
+	}
+	byFirstLetter := func(key []byte) int { return int(key[0]) }
+	for name, victim := range map[string]Op{
+		"value": setOp("victim", slices.Concat(secret, filler)),
+		"key":   setOp("v"+string(secret), nil),
+		"owner": {Kind: Create, Key: []byte("victim"), Owner: secret},
+	} {
+		if right, wrong := lengths(victim, secret, nil), lengths(victim, randomBytes(2, 48), nil); right[0] >= wrong[0] || right[1] >= wrong[1] {
+			t.Errorf("%s: with one audience, a right guess gives %v and a wrong one %v, so this test shows nothing", name, right, wrong)
+		}
+		if right, wrong := lengths(victim, secret, byFirstLetter), lengths(victim, randomBytes(2, 48), byFirstLetter); right != wrong || right[0] == 0 {
+			t.Errorf("%s: a right guess gives the lengths %v, and a wrong one %v", name, right, wrong)
+		}
+	}
+}
