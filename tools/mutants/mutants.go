@@ -23,7 +23,7 @@ func after(file, old, line string) edit { return edit{file, old, old + "\n" + li
 const askAll = "func (rc *rollCall) askAll(question message.Body) {"
 
 var mutants = slices.Concat(coreMutants, diskMutants, largeMutants,
-	forgeryMutants, receiptMutants, enrolmentMutants, rescueMutants, foundingMutants, forkMutants, heirMutants,
+	forgeryMutants, compressionMutants, receiptMutants, enrolmentMutants, rescueMutants, foundingMutants, forkMutants, heirMutants,
 	addressMutants, failoverMutants, idMutants, dateMutants, levelMutants, rollbackMutants, salvageMutants, consumerMutants, keeperMutants, theftMutants, restoreMutants,
 	eraMutants, moveMutants, ownerMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, eventMutants, siteMutants, twoSiteMutants, proofMutants, clientMutants)
 

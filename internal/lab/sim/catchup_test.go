@@ -34,7 +34,7 @@ func keepBusy(w *World, leader *Process, d time.Duration) {
 // fill saves so many sessions of 64 KiB.
 func fill(w *World, count int) {
 	for i := range count {
-		w.Do(session.Op{Kind: session.Set, Key: fmt.Append(nil, "large", i), Value: make([]byte, 64<<10)})
+		w.Do(session.Op{Kind: session.Set, Key: fmt.Append(nil, "large", i), Value: w.noise(64 << 10)})
 	}
 }
 
@@ -88,7 +88,7 @@ func TestRoundsThatBeginTogetherAllAddToTheCatchUpBudget(t *testing.T) {
 		w.Timing.Pace = 20 * ms // so that there is no idle gap
 		a, _, _, _, e := serving(w)
 		w.Isolate(e)
-		write := session.Op{Kind: session.Set, Key: []byte("large"), Value: make([]byte, 1<<10)}
+		write := session.Op{Kind: session.Set, Key: []byte("large"), Value: w.noise(1 << 10)}
 		for at := time.Duration(0); at < 3*second; at += 25 * ms {
 			for range w.Limits.Rounds {
 				w.After(at, func() { w.Send(a, &write, timeout, func(Reply) {}) })

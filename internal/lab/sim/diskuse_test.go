@@ -54,7 +54,7 @@ func TestLargeSparesDoNotMakeALogOutgrowItsCheckpoints(t *testing.T) {
 		a, _, _, _, _ := idling(w)
 		for _, size := range []int{large, large / 8} {
 			for before := a.voter.Counters().Checkpoints; a.voter.Counters().Checkpoints == before; w.Run(10 * ms) {
-				w.Do(session.Op{Kind: session.Set, Key: []byte("k"), Value: make([]byte, size)})
+				w.Do(session.Op{Kind: session.Set, Key: []byte("k"), Value: w.noise(size)})
 				w.Require("the log keeps to its room", a.Dir.Usage() < checkpointAfter*3/2)
 			}
 		}
@@ -96,7 +96,7 @@ func TestAVoterWithRoomForOneCopyRejoinsThoughItNeedsASnapshot(t *testing.T) {
 		_, b, _, _, _, size := bulky(w)
 		b.Kill()
 		for range 20 {
-			w.Do(session.Op{Kind: session.Set, Key: []byte("missed"), Value: make([]byte, 8<<10)})
+			w.Do(session.Op{Kind: session.Set, Key: []byte("missed"), Value: w.noise(8 << 10)})
 			w.Run(second)
 		}
 		b.Dir.Tighten(size * 13 / 10)

@@ -34,7 +34,7 @@ func TestAGroupRestartsBesideAVoterWhoseDiskHangs(t *testing.T) {
 			kept := save(w, "before")
 			five[c.hung].StallDisk(100 * time.Hour)
 			for range c.writes {
-				w.Do(session.Op{Kind: session.Set, Key: []byte("k"), Value: make([]byte, 32<<10)})
+				w.Do(session.Op{Kind: session.Set, Key: []byte("k"), Value: w.noise(32 << 10)})
 				w.Run(100 * ms)
 			}
 			for _, slot := range c.restarts {
@@ -152,7 +152,7 @@ func TestAnIdleVoterWhoseLogOutranItsCheckpointIsNotTakenToHang(t *testing.T) {
 		checkpoints := e.voter.Counters().Checkpoints
 		slowSnapshots(w, e, 8*second)
 		write := func(size int) {
-			w.Do(session.Op{Kind: session.Set, Key: []byte("k"), Value: make([]byte, size)})
+			w.Do(session.Op{Kind: session.Set, Key: []byte("k"), Value: w.noise(size)})
 			w.Run(200 * ms)
 		}
 		for e.voter.Counters().Checkpoints == checkpoints {

@@ -40,7 +40,7 @@ func large(w *World) []*Process {
 }
 
 func rewrite(w *World) {
-	w.Do(session.Op{Kind: session.Set, Key: []byte("filler"), Value: make([]byte, 512), ID: w.newID()})
+	w.Do(session.Op{Kind: session.Set, Key: []byte("filler"), Value: w.noise(512), ID: w.newID()})
 }
 
 func lacksAKindOfFile(p *Process) bool {
@@ -245,7 +245,7 @@ func filled(w *World) (five []*Process, size int64, rewrite func(sessions int)) 
 	next := 0
 	rewrite = func(count int) {
 		for range count {
-			w.Do(session.Op{Kind: session.Set, Key: []byte{'b', byte(next % sessions)}, Value: make([]byte, each)})
+			w.Do(session.Op{Kind: session.Set, Key: []byte{'b', byte(next % sessions)}, Value: w.noise(each)})
 			w.Run(10 * ms)
 			next++
 		}

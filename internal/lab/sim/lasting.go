@@ -94,7 +94,7 @@ func RandomOnSmallDisks(w *World) {
 	w.Form()
 	w.StartLoad(second)
 	rewrite := func(i int) *session.Op {
-		return &session.Op{Kind: session.Set, Key: []byte{'b', byte(i % sessions)}, Value: make([]byte, each)}
+		return &session.Op{Kind: session.Set, Key: []byte{'b', byte(i % sessions)}, Value: w.noise(each)}
 	}
 	for _, p := range w.processes {
 		p.Dir.capacity = 8 * sessions * each

@@ -84,7 +84,7 @@ func TestAVoterThatIsSlowToRestartNeedsNoSnapshot(t *testing.T) {
 		variant(t, name, func(w *World) {
 			w.Limits.Retained = 1 // so only what a member needs is kept
 			a, b, _, _, _ := serving(w)
-			ask(w, a, session.Op{Kind: session.Set, Key: []byte("large"), Value: make([]byte, 64<<10)})
+			ask(w, a, session.Op{Kind: session.Set, Key: []byte("large"), Value: w.noise(64 << 10)})
 			w.Run(second)
 			b.Kill()
 			w.Run(second)

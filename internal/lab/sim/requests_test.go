@@ -168,7 +168,7 @@ func TestAVoterThatIsFarBehindIsSentItsEntriesInPieces(t *testing.T) {
 		_, _, _, _, e := serving(w)
 		w.Isolate(e)
 		for range 24 {
-			w.Do(session.Op{Kind: session.Set, Key: []byte("large"), Value: make([]byte, session.MaxValue)})
+			w.Do(session.Op{Kind: session.Set, Key: []byte("large"), Value: w.noise(session.MaxValue)})
 		}
 		w.Settle()
 		w.Require("it needed no snapshot", w.Count("raft: snapshot installed") == 0)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -134,7 +133,7 @@ func TestNoNoteHasAListThatTheWestLacks(t *testing.T) {
 
 func tooLargeForATail(w *World, key string) session.Op {
 	op := create(w, key)
-	op.Value = bytes.Repeat([]byte("v"), witness.MaxTail)
+	op.Value = w.noise(witness.MaxTail)
 	return op
 }
 

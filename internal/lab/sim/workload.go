@@ -2,6 +2,8 @@ package sim
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -12,10 +14,19 @@ import (
 
 func keyName(key int) []byte { return []byte{'k', byte('0' + key)} }
 
+// noise returns a value that takes as much room on disks and links as it does in memory.
+func (w *World) noise(size int) []byte {
+	w.noises++
+	value, seed := make([]byte, size), [32]byte{}
+	binary.LittleEndian.PutUint64(seed[:], w.noises)
+	_, _ = rand.NewChaCha8(seed).Read(value)
+	return value
+}
+
 // addBallast gives snapshots more chunks than a transfer sends at once. It makes a run many times slower.
 func (w *World) addBallast() {
 	for range 6 {
-		w.Do(session.Op{Kind: session.Set, Key: w.newID(), Value: make([]byte, 256<<10)})
+		w.Do(session.Op{Kind: session.Set, Key: w.newID(), Value: w.noise(256 << 10)})
 		w.clients.ballast += 256 << 10
 	}
 	w.tally["run: seeds with large snapshots"]++

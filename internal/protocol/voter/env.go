@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -29,6 +31,9 @@ type env struct {
 	clock  *timers.Clock
 	outage *timers.Outage
 	rng    *rand.Rand // for nonces; keys and seals come from cfg.Random
+
+	// bucketSeed is a secret for hashing clients' keys.
+	bucketSeed uint64
 
 	// self and resigning are written by the Voter alone.
 	self      roster.Process
@@ -60,6 +65,8 @@ func newEnv(cfg Config, now time.Duration) *env {
 	var seed [32]byte
 	e.fillRandom(seed[:])
 	e.rng = rand.New(rand.NewChaCha8(seed))
+	digest := sha256.Sum256(seed[:])
+	e.bucketSeed = binary.LittleEndian.Uint64(digest[:])
 	e.clock = &timers.Clock{Timing: cfg.Timing, Now: now, Read: cfg.Clock, Random: e.rng}
 	e.outage = e.clock.NewOutage()
 	return e

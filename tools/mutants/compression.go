@@ -1,0 +1,20 @@
+package main
+
+// compressionMutants break the rules by which an entry may hold diffs.
+var compressionMutants = []mutant{
+	{"a diff from a session that an unapplied entry rewrites", "TestDiffsSurviveWhatBefallsTheirEntries", []edit{
+		{"store/session/compressor.go", "uint64(age) < p.Round-p.Applied", "age > age"},
+	}},
+	{"a diff is applied to any version", "TestAnEntryIsVoidEverywhereIfASessionIsNotAsItsLeaderForesaw", []edit{
+		{"store/session/expand.go", "e.version != d.Number()^op.Fence", "d.Number() > 1<<63"},
+	}},
+	{"compressed entries are believed", "TestAMalformedCompressedEntryIsRefused", []edit{
+		{"store/session/check.go", "return checkCompressed(d.Rest())", "return nil"},
+	}},
+	{"entries are compressed beside an older build", "TestNothingIsCompressedForBuildsThatCouldNotReadIt", []edit{
+		{"store/session/compressor.go", "s.level < CompressionLevel || ", ""},
+	}},
+	{"all users' values share a window", "TestAGuessAtAnotherUsersDataDoesNotChangeAnyLength", []edit{
+		{"store/session/compressor.go", "p.Audience(op.Key)", "0"},
+	}},
+}
