@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -224,10 +223,12 @@ func TestFullDisksStopWritesAndLoseNone(t *testing.T) {
 		}
 	}
 	saved := 0
-	value := func(n int) string { // which no compression shortens
-		noise := make([]byte, len(fmt.Sprint(n))*20<<10)
-		_, _ = mathrand.NewChaCha8([32]byte{byte(n), byte(n >> 8)}).Read(noise)
-		return string(noise)
+	values := map[int]string{}
+	value := func(n int) string {
+		if values[n] == "" {
+			values[n] = rigtest.Noise(len(fmt.Sprint(n)) * 20 << 10)
+		}
+		return values[n]
 	}
 	g.Await("three voters say that their disks are full", func() error {
 		if g.client.Set(t.Context(), fmt.Sprint("filler:", saved), value(saved), 0).Err() == nil {

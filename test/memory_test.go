@@ -130,11 +130,10 @@ func catchUpWhenFull(g *group) {
 	kept := min(len(keys), int(stored)*min(used, limit)/used*19/20)
 	g.remove(keys[kept:])
 	keys = keys[:kept]
-	value := strings.Repeat("w", 1000)
 	rewrite := func() {
 		rest := keys
 		g.Await("every key has been rewritten", func() error { // OOM is in order while memory is short
-			sent, refused := g.pipelineRefusals(len(rest), func(i int) []any { return []any{"SET", rest[i], value} })
+			sent, refused := g.pipelineRefusals(len(rest), func(i int) []any { return []any{"SET", rest[i], rigtest.Noise(1000)} })
 			var again []string
 			for _, i := range refused {
 				again = append(again, rest[i])
@@ -181,9 +180,8 @@ func fillWithReplies(g *group) {
 
 // fill sets keys until the group answers OOM, and returns them.
 func (g *group) fill(prefix string, size int) (keys []string) {
-	value := strings.Repeat("v", size)
 	tooMany := (100 << 20) / (size + 64)
-	n := g.pipeline(tooMany, func(i int) []any { return []any{"SET", prefix + strconv.Itoa(i), value} })
+	n := g.pipeline(tooMany, func(i int) []any { return []any{"SET", prefix + strconv.Itoa(i), rigtest.Noise(size)} })
 	if n == tooMany {
 		g.t.Fatalf("%d values of %d bytes got no OOM", n, size)
 	}
