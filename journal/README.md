@@ -126,6 +126,7 @@ and for [each series of runs](runs).
 ## Speed
 - [aligned-rounds](aligned-rounds.md): Aligned rounds, and what else shortens a receipt
 - [benchmark-values](benchmark-values.md): What the benchmark's values hold
+- [compression](compression.md): Compressing entries and snapshots
 - [event-loop](event-loop.md): One event loop, and a voter that wakes one thread
 - [fleet-latency](fleet-latency.md): Latency in a whole fleet
 - [homes](homes.md): Homes: leading hash slots from their clients' site
@@ -137,6 +138,7 @@ and for [each series of runs](runs).
 - [near-witnesses](near-witnesses.md): The near witness
 - [peak](peak.md): The last milliseconds at the peak
 - [peers](peers.md): Peers on equal terms, and the rows of the benchmark
+- [raft-codec](raft-codec.md): Raft's messages, coded by hand
 - [round-costs](round-costs.md): What a round costs
 - [round-interval](round-interval.md): Rounds that follow the load, and what a witness adds to them
 - [rounds](rounds.md): When a round begins, and who is sent it

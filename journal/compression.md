@@ -31,7 +31,15 @@ Entries and transfers do without them, since a leader's loop makes those.
 
 `go test ./internal/lab/bench/oracle -bench Compression` has uneven keys, 80 writes in an entry, and two entries in flight. Its times include applying the write.
 
-TABLE
+| a write of 1 KiB, three runs on a crowded machine | bytes | leader, µs | follower, µs |
+|---|--:|--:|--:|
+| JSON, plain | 1,086 | 1.2 to 1.5 | 1.1 to 1.3 |
+| MinLZ alone | 482 | 2.1 to 2.9 | 1.9 to 2.4 |
+| diffs too | **209** | 2.8 to 3.4 | 2.2 to 2.6 |
+| noise, plain | 1,089 | 1.1 to 1.3 | 1.0 to 1.2 |
+| noise, as it now is | 1,089 | 1.2 to 1.4 | 1.1 to 1.3 |
+
+A snapshot shrinks to 0.46 with MinLZ, at 1.0 µs a session, and to 0.32 with Huffman codes too, at 1.8.
 
 **Diffs within an entry would gain nothing,** since it seldom has two writes of one key. These are against the store, whose record the write must fetch anyway.
 A library can take the old value as a dictionary, but S2 and Zstandard index it first, which costs more than the rest together. So the diff is ours, in 150 lines. It knows no format.

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"reflect"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
@@ -30,25 +28,6 @@ func checkJSON(body Body, text []byte) error {
 	}
 	if len(text) > length || bytes.Count(text, []byte{','}) > values {
 		return fmt.Errorf("a %T of %d bytes is too long", body, len(text))
-	}
-	return nil
-}
-
-const (
-	// maxRaftFields is three times the entries of the longest append, if none of them has a write.
-	maxRaftFields = 1 << 17
-	// The numbers of the fields of Raft's message that hold lists of their own. No peer sends them.
-	raftSnapshotField, raftResponsesField = 9, 14
-)
-
-// checkProtobuf is checkJSON for a message of Raft's.
-func checkProtobuf(b []byte) error {
-	for fields := 0; len(b) > 0; fields++ {
-		number, _, n := protowire.ConsumeField(b)
-		if n < 0 || fields == maxRaftFields || number == raftSnapshotField || number == raftResponsesField {
-			return errors.New("a message of Raft's is malformed or too long")
-		}
-		b = b[n:]
 	}
 	return nil
 }
