@@ -11,65 +11,6 @@ import (
 
 // This is the client's side of the protocol in internal/store/session/alias.go.
 
-// Lookup reads the session that carries an alias.
-// The error is ErrNotFound if, at some instant during the call, none did.
-//
-// As a rule it waits for only one of the fleet's rounds, and two if there is no such session.
-// That session may have been lost in any group, so in place of ErrNotFound it returns any loss that it can find.
-// It waits for a group that is down only if that has been through a recovery which may have lost this client's writes.
-func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error) {
-	found, err := s.lookUp(ctx, alias)
-	if errors.Is(err, ErrNotFound) {
-		err = cmp.Or(s.client.lossAnywhere(ctx, alias), err)
-	}
-	return found, err
-}
-
-func (s *Store[T]) lookUp(ctx context.Context, alias string) (Session[T], error) {
-	c := s.client
-	var key string
-	var err error
-	guessed, tried, resolved := c.guesses.await(alias), make(chan string, 1), make(chan struct{})
-	guessing, stopGuessing := context.WithCancel(ctx)
-	defer stopGuessing()
-	resolve := newCall([]any{"ALIAS.GET", alias})
-	go func() {
-		var reply []byte
-		reply, err = c.perform(asSteps(ctx), harmless, resolve)
-		key = fieldsOf(reply, &err).text()
-		resolve.recycle()
-		close(resolved)
-		select {
-		case guess := <-tried:
-			if err == nil && key != guess || errors.Is(err, ErrNotFound) {
-				stopGuessing() // its group may be down
-			}
-		case <-guessing.Done():
-		}
-	}()
-	// No two sessions carry one alias, so finding it on a guessed one settles the
-	// matter. The alias is resolved meanwhile, so that a wrong guess costs no time.
-	noGuess := resolved
-	if len(guessed) > 0 {
-		noGuess = nil // a guess that is at hand is tried, even if resolving has already failed
-	}
-	select {
-	case guess := <-guessed:
-		tried <- guess
-		found, err := s.describe(guessing, "SESSION.DESCRIBE", guess, "ALIAS", alias)
-		if err == nil || errors.Is(err, ErrLost) {
-			return found, err
-		}
-		<-resolved
-	case <-noGuess:
-	}
-	if err != nil {
-		return Session[T]{}, c.losses.report(ctx, err)
-	}
-	c.guesses.remember(alias, key)
-	return s.describe(ctx, "SESSION.DESCRIBE", key, "ALIAS", alias)
-}
-
 // Reserve takes the first step of giving aliases to the session with this key, so that the
 // write which has the returned option needs only one round trip. Call it as soon as the
 // aliases are known. If the write comes more than two seconds later, it may have to reserve again.
@@ -92,6 +33,7 @@ func (c *Client) Reserve(ctx context.Context, key string, aliases ...string) (Op
 type reservation struct {
 	alias, key string
 	token      string // empty until it has been made
+	refusal    error  // of a request for it that reserve has yet to see
 	// mayHaveHeir is set if the alias may be taken even though it can be reserved.
 	mayHaveHeir bool
 	// fromPool is set if a pool gave it. Should that have given it again, the later taker keeps it.
@@ -134,12 +76,19 @@ func dropTokens(w *write, refusal error) (atOnce bool) {
 
 func (r *reservation) lacksToken() bool { return r.token == "" }
 
-// command returns the words that make the reservation.
-func (r *reservation) command() []any {
+// call returns one that makes the reservation.
+func (r *reservation) call() *call {
 	if r.isLookup {
-		return []any{"LOOKUP.RESERVE", r.lookup.value, r.lookup.name, r.key}
+		return newCall([]any{"LOOKUP.RESERVE", r.lookup.value, r.lookup.name, r.key})
 	}
-	return []any{"ALIAS.RESERVE", r.alias, r.key}
+	return newCall([]any{"ALIAS.RESERVE", r.alias, r.key})
+}
+
+// askFor makes one request for a reservation.
+func (c *Client) askFor(ctx context.Context, r *reservation) (token string, _ error) {
+	call := r.call()
+	defer call.recycle()
+	return textOf(c.perform(ctx, minor, call))
 }
 
 // reservationsAtOnce bounds those that one call makes at a time.
@@ -155,6 +104,11 @@ func (c *Client) reserveAll(ctx context.Context, writes ...*write) error {
 				lacking = append(lacking, r)
 			}
 		}
+	}
+	c.askPlain(ctx, lacking)
+	lacking = those(lacking, (*reservation).lacksToken)
+	if len(lacking) == 0 {
+		return nil
 	}
 	return c.losses.report(ctx, each(lacking, c.atOnce(reservationsAtOnce), func(r *reservation) (err error) {
 		r.token, err = c.reserve(asSteps(ctx), r)
@@ -176,7 +130,10 @@ func (c *Client) reserve(ctx context.Context, r *reservation) (token string, err
 			return "", err
 		}
 	}
-	token, err = textOf(c.do(ctx, minor, r.command()...))
+	err, r.refusal = r.refusal, nil
+	if err == nil {
+		token, err = c.askFor(ctx, r)
+	}
 	for errors.Is(err, ErrExists) {
 		if r.isLookup { // only if somebody has reserved that very alias by its name
 			return "", &AliasError{Alias: r.lookup.name}
@@ -201,7 +158,7 @@ func (c *Client) evict(ctx context.Context, r *reservation) (token string, err e
 	holder, token := f.text(), f.text()
 	switch {
 	case errors.Is(err, ErrNotFound), err == nil && holder == r.key:
-		return textOf(c.do(ctx, minor, r.command()...))
+		return c.askFor(ctx, r)
 	case errors.Is(err, ErrNotPermitted):
 		return "", &AliasError{Alias: r.alias}
 	case err != nil:
@@ -215,7 +172,7 @@ func (c *Client) evict(ctx context.Context, r *reservation) (token string, err e
 		return "", err
 	}
 	// These share a round. If the second overtakes the first, it only gets ErrExists.
-	both := c.performAll(ctx, minor, []*call{newCall([]any{"ALIAS.RELEASE", r.alias, receipt}), newCall(r.command())})
+	both := c.performAll(ctx, minor, []*call{newCall([]any{"ALIAS.RELEASE", r.alias, receipt}), r.call()})
 	return textOf(both[1].reply, cmp.Or(both[0].err, both[1].err))
 }
 

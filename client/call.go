@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/muster/client/internal/coalesce"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -46,6 +47,7 @@ type call struct {
 	list       *callList // the one that it is in, if any
 	prev, next *call
 	windowUsed float64 // when its last attempt was sent; see throttle.go
+	sentAt     time.Duration
 
 	// Whoever takes the call out of its list ends the attempt: it sets one of reply
 	// and err, and then sends to done, which has room.
@@ -55,14 +57,20 @@ type call struct {
 	via   *conn // that last took it from the queue
 	done  chan struct{}
 
-	// These are for the call of a Pipeline. See flight.go.
-	flight      interface{ land() (over bool) }
+	flight *flight // if it is one
+	// attendant is its pipeline's, if it has one and is no step.
+	attendant *coalesce.Attendant
+	// hurried is set if it is one of two round trips for which a caller waits. See spacing.go.
+	hurried bool
+	// reusesReply is set if its reply is not wanted once it has been recycled.
 	reusesReply bool
 	replyBuffer []byte
 
 	// abandonedIn is set if its caller has left while it was in flight. It then cannot be
 	// reused, and counts among that group's calls until the attempt ends.
 	abandonedIn *group
+
+	write *write // is kept for the next asWrite
 }
 
 // maxIdleCommand is the largest buffer that an idle call keeps.
@@ -98,15 +106,20 @@ func (c *call) name() string {
 
 func (c *call) recycle() {
 	if c.abandonedIn == nil && cap(c.body) <= maxIdleCommand {
-		*c = call{command: command{body: c.body[:0]}, done: c.done, replyBuffer: c.replyBuffer}
+		*c = call{command: command{body: c.body[:0]}, done: c.done, replyBuffer: c.replyBuffer, write: c.write}
 		idleCalls.Put(c)
 	}
 }
 
 // keep copies a reply out of the socket's buffer.
-func (c *call) keep(reply []byte) []byte {
+func (c *call) keep(reply []byte, reader *coalesce.Attendant) []byte {
 	if !c.reusesReply || len(reply) > maxIdleCommand {
 		return bytes.Clone(reply)
+	}
+	// A pipeline that reads its own replies is about to take them, so all go into one buffer, which stays in the cache.
+	if reader != nil && reader == c.attendant && len(reply) <= cap(reader.Scratch)-len(reader.Scratch) {
+		reader.Scratch = append(reader.Scratch, reply...)
+		return reader.Scratch[len(reader.Scratch)-len(reply):]
 	}
 	c.replyBuffer = append(c.replyBuffer[:0], reply...)
 	return c.replyBuffer
@@ -118,9 +131,28 @@ func (c *call) finish(reply []byte, err error) {
 		return
 	}
 	c.reply, c.err = reply, err
-	over := c.flight != nil && c.flight.land()
-	if !over {
-		c.done <- struct{}{}
+	if f := c.flight; f != nil && f.claim() {
+		go f.carryOn(true)
+	}
+	c.done <- struct{}{}
+}
+
+// take is finish for a reply, which is still in the socket's buffer. No mutex may be held.
+func (c *call) take(a *arrival, t *turn) {
+	lands := c.abandonedIn == nil && c.flight != nil && a.verdict == answered && c.flight.claim()
+	var reply []byte
+	switch {
+	case a.err != nil:
+	case lands:
+		reply = c.keep(a.reply, t.reader)
+	default:
+		reply = c.keep(a.reply, nil)
+	}
+	if lands {
+		c.reply, c.err = reply, a.err
+		c.flight.land(t)
+	} else {
+		c.finish(reply, a.err)
 	}
 }
 

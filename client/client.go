@@ -110,8 +110,9 @@ type Client struct {
 
 	writes    writes
 	losses    losses
-	idWindow  atomic.Int64  // a duration
-	doubts    sync.Map      // from an ownID to its continuity: see noteDoubt
+	idWindow  atomic.Int64 // a duration
+	doubts    sync.Map     // from an ownID to its continuity: see noteDoubt
+	hadDoubts atomic.Bool
 	conns     atomic.Uint64 // numbers them
 	guesses   guesses
 	admission admission

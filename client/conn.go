@@ -51,14 +51,17 @@ type conn struct {
 	// Only takeReplies uses these.
 	arrivals []arrival
 	latest   *written
+	turn     turn
 
 	// The group's mutex guards these.
-	socket   *socket // nil until it is connected
-	inFlight callList
-	classes  classCounts   // see throttle.go
-	interim  interim       // see raw.go
-	deadline deadline      // see deadline.go
-	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
+	socket    *socket // nil until it is connected
+	inFlight  callList
+	classes   classCounts         // see throttle.go
+	interim   interim             // see raw.go
+	spacing   spacing             // see spacing.go
+	attendant *coalesce.Attendant // as the poller has it
+	deadline  deadline            // see deadline.go
+	silence   time.Duration       // for which calls have been in flight with no input, as the watchdog counts
 	// lostSince says whether the group may have lost IDs since each of some other continuities. See doubt.go.
 	lostSince map[doubt]bool
 	inNoEra   bool // its voter was, when it gave the continuity
@@ -83,12 +86,12 @@ func (c *conn) write() {
 	c.group.client.workers.Go(c.read)
 	for {
 		c.sending.Lock()
-		inUse, more := c.sendBatch(true)
+		next := c.sendBatch(true, 0)
 		c.sending.Unlock()
-		if !inUse {
+		if next == disused {
 			return
 		}
-		if !more {
+		if next != moreToSend {
 			<-c.group.wake
 			// Go runs a goroutine right after the one that woke it, so each batch
 			// would hold one call. Callers that are ready to run go first.
@@ -97,26 +100,37 @@ func (c *conn) write() {
 	}
 }
 
-// sendNow sends a batch from the caller's goroutine, which saves waking the group's. It leaves to that one
-// whatever would have to wait. The connection is the one that the group had when the calls were queued, or nil.
-func (g *group) sendNow(c *conn) {
-	inUse, more := false, true
+// What is left after a batch.
+type remainder int
+
+const (
+	allSent      remainder = iota // that may be for now
+	moreToSend                    // at once
+	heldForLater                  // see spacing.go
+	disused                       // the group no longer uses the connection
+)
+
+// sendNow sends a batch from the caller's goroutine, which saves waking the group's. It leaves to that one whatever
+// would have to wait. The connection is the one that the group had when the calls were queued, or nil.
+func (g *group) sendNow(c *conn, grace time.Duration) (held bool) {
+	next := moreToSend
 	locked := c != nil && c.gathers.Load() && c.sending.TryLock()
 	if locked {
-		inUse, more = c.sendBatch(false)
+		next = c.sendBatch(false, grace)
 		c.sending.Unlock()
 	}
-	if more || !inUse {
+	if next == moreToSend || next == disused {
 		signal(g.wake)
 	}
+	return next == heldForLater
 }
 
 var idleBatches = sync.Pool{New: func() any { return new([]byte) }}
 
-// sendBatch reports whether the group still uses c, and whether there is more to send. c.sending must be held.
-func (c *conn) sendBatch(mayWait bool) (inUse, more bool) {
+// sendBatch needs c.sending to be held.
+func (c *conn) sendBatch(mayWait bool, grace time.Duration) (next remainder) {
 	batch := idleBatches.Get().(*[]byte)
-	*batch, inUse, more = c.nextBatch((*batch)[:0])
+	*batch, next = c.nextBatch((*batch)[:0], grace)
 	var writeErr error
 	if len(*batch) > 0 {
 		_, writeErr = c.socket.Write(*batch)
@@ -126,23 +140,39 @@ func (c *conn) sendBatch(mayWait bool) (inUse, more bool) {
 	if err := cmp.Or(writeErr, err); err != nil {
 		c.fail(err)
 	}
-	return inUse, more || !all
+	if !all && next != disused {
+		return moreToSend
+	}
+	return next
 }
 
 // nextBatch moves calls from the queue into flight, and appends their commands to batch.
-func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
+func (c *conn) nextBatch(batch []byte, grace time.Duration) ([]byte, remainder) {
 	g := c.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.conn != c {
-		return batch, false, false
+		return batch, disused
 	}
 	now, wall := clocks()
+	held := c.holds(now, grace)
+	if held {
+		return batch, heldForLater
+	}
+	if g.queue.len > 0 {
+		c.spacing.noteSend(now)
+	}
+	if a := g.regular.attendant; a != c.attendant {
+		attended := coalesce.Attend(c.socket.raw(), a)
+		if attended {
+			c.attendant = a
+		}
+	}
 	g.flusher = nil
 	c.noteLogTime(false)
 	for c.inFlight.len < maxInFlight {
 		if len(batch) >= maxWrite {
-			return batch, true, true
+			return batch, moreToSend
 		}
 		call := c.nextCall(now)
 		if call == nil {
@@ -157,7 +187,7 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 			call.finish(nil, err)
 			continue
 		}
-		call.sent = true
+		call.sent, call.sentAt = true, now
 		c.inFlight.push(call)
 		c.countSent(call)
 		batch = call.appendTo(c.deadline.precede(batch, call, now))
@@ -169,14 +199,15 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 			c.interim.due++
 		}
 	}
-	return batch, true, false
+	return batch, allSent
 }
 
 // An arrival is a reply on its way from the socket to its call.
 type arrival struct {
-	call  *call
-	reply []byte
-	err   error
+	call    *call
+	reply   []byte
+	err     error
+	verdict verdict
 	// written has the connection's latest position, which is this call's if it is a write.
 	written *written
 }
@@ -185,14 +216,21 @@ type arrival struct {
 func (c *conn) read() { c.fail(coalesce.Serve(c.socket.raw(), c.takeReplies)) }
 
 // takeReplies reads from the socket once. It may run on the poller's goroutine, so it calls none of the program's code.
-func (c *conn) takeReplies() (err error) {
-	for err = c.socket.fill(); err == nil; {
+func (c *conn) takeReplies(by *coalesce.Attendant) (err error) {
+	t := &c.turn
+	defer t.unsent.send(0)
+	err = c.socket.fill()
+	if err != nil {
+		return err
+	}
+	t.reader, t.readAt = by, time.Now()
+	for err == nil {
 		var reply []byte
 		reply, err = c.socket.next()
 		if reply == nil {
 			break
 		}
-		if c.group.client.guesses.take(reply) || c.group.listeners.take(reply) {
+		if c.group.client.guesses.take(reply, t) || c.group.listeners.take(reply) {
 			continue
 		}
 		if position, rest := cutPosition(reply); position != nil {
@@ -203,14 +241,10 @@ func (c *conn) takeReplies() (err error) {
 	if err != nil && len(c.arrivals) == 0 {
 		return err
 	}
-	c.match(c.arrivals)
-	for _, a := range c.arrivals {
-		switch {
-		case a.call == nil:
-		case a.err != nil:
-			a.call.finish(nil, a.err)
-		default:
-			a.call.finish(a.call.keep(a.reply), nil)
+	c.match(c.arrivals, t.readAt.Sub(epoch))
+	for i := range c.arrivals {
+		if a := &c.arrivals[i]; a.call != nil {
+			a.call.take(a, t)
 		}
 	}
 	clear(c.arrivals)
@@ -219,7 +253,7 @@ func (c *conn) takeReplies() (err error) {
 }
 
 // match finds the calls that replies belong to, and acts on what they say of the voter.
-func (c *conn) match(arrivals []arrival) {
+func (c *conn) match(arrivals []arrival, now time.Duration) {
 	g := c.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -231,7 +265,7 @@ func (c *conn) match(arrivals []arrival) {
 		signal(g.wake)
 	}
 	c.silence = 0
-	heard, now := false, clock()
+	heard := false
 	for i := range arrivals {
 		a := &arrivals[i]
 		if first := c.inFlight.first; first.followsDeadline {
@@ -252,6 +286,10 @@ func (c *conn) match(arrivals []arrival) {
 		}
 		a.call = c.inFlight.remove(c.inFlight.first)
 		verdict := judge(true, a.err)
+		a.verdict = verdict
+		if i == len(arrivals)-1 {
+			c.spacing.noteAnswer(now - a.call.sentAt)
+		}
 		c.countReply(a.call, verdict, a.err, now)
 		heard = heard || verdict == answered && a.call.effect != judging
 		if verdict == answered && a.call.effect.writes() && a.written != nil && !a.call.acknowledges && !a.performedNothing() {

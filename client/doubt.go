@@ -36,6 +36,7 @@ func (w *write) ownID(key, id string) ownID {
 func (c *Client) noteDoubt(call *call) {
 	call.doubtedIn = call.via.continuity
 	if id := call.ownID; id != (ownID{}) {
+		c.hadDoubts.Store(true)
 		if _, known := c.doubts.Swap(id, call.doubtedIn); !known {
 			time.AfterFunc(call.began+call.via.idWindow-clock(), func() { c.doubts.Delete(id) })
 		}
@@ -44,7 +45,7 @@ func (c *Client) noteDoubt(call *call) {
 
 // inheritDoubt makes a call go on where an earlier one with its ID has left off.
 func (c *Client) inheritDoubt(call *call) {
-	if call.ownID != (ownID{}) {
+	if call.ownID != (ownID{}) && c.hadDoubts.Load() {
 		in, _ := c.doubts.Load(call.ownID)
 		call.doubtedIn, _ = in.(continuity)
 	}

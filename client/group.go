@@ -37,8 +37,9 @@ type group struct {
 	throttles throttles // throttle.go
 	conn      *conn     // that new calls go to; nil if there is none
 	closed    bool
-	// flusher is set while nothing is due to send the queue but the Flush of a Pipeline.
+	// flusher is set while the queue is left to the end of a turn, such as the Flush of a Pipeline. See spacing.go.
 	flusher *unsent
+	regular regular
 
 	route route
 	// failed is why route.leader could not be used, if that is the latest news of it.
@@ -75,10 +76,7 @@ func newGroup(c *Client, number int, voters []string) *group {
 func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
 	g.mu.Lock()
 	err = g.enqueue(ctx, c)
-	first := err == nil && (g.queue.len == 1 || g.flusher != nil)
-	if first {
-		g.flusher = nil
-	}
+	first := err == nil && g.needsWaking(c)
 	g.mu.Unlock()
 	if err != nil {
 		return nil, false, err
@@ -105,6 +103,10 @@ func (g *group) enqueue(ctx context.Context, c *call) error {
 		return errRerouted
 	}
 	c.sent = false
+	g.regular.vote(c.attendant)
+	if g.conn != nil && c.isHurried() {
+		g.conn.spacing.hurried = true
+	}
 	switch t := &g.throttles[c.terms.class]; {
 	case t.held.len > 0:
 		t.hold(c) // which wakes nobody

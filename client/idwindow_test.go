@@ -18,7 +18,7 @@ func TestACallIsNotSentOnceAVoterCouldHaveForgottenItsID(t *testing.T) {
 		call.began = clock() - 16*time.Second
 		call.expires = call.began + patience
 		g.queue.push(call)
-		if batch, _, _ := g.conn.nextBatch(nil); (len(batch) > 0) != wantSent {
+		if batch, _ := g.conn.nextBatch(nil, 0); (len(batch) > 0) != wantSent {
 			t.Errorf("with a window of %d s, a call that is 16 s old gave %q", window, batch)
 		}
 	}

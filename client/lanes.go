@@ -108,7 +108,7 @@ func (ls *lanes) take(l *lane, open int) (next []*errand) {
 // begin returns the calls that are admitted, and ends the others.
 func (ls *lanes) begin(next []*errand) (admitted []*errand) {
 	for _, e := range next {
-		e.tell = func(error) {}
+		e.tell = tellNobody
 		if e.effect != judging {
 			e.tell = ls.client.callHook(ls.callers, e.call)
 		}

@@ -44,8 +44,8 @@ type fleetMap struct {
 	// reloading is held during a fetch. It guards reloadedAt, which is when the last one began.
 	reloading  chan struct{}
 	reloadedAt time.Duration
-	// checkedUntil is a reading of clock. See checkMap.
-	checkedUntil atomic.Int64
+	// checkedUntil is a reading of clock. See checkMap, and for nextCheck checkMapAhead.
+	checkedUntil, nextCheck atomic.Int64
 
 	mu       sync.Mutex // held while adding a group or adopting a layout
 	byNumber map[int]*group
@@ -245,6 +245,28 @@ func (c *Client) checkMap(ctx context.Context, key string, anyFresh bool) error 
 		}
 	}
 	return nil
+}
+
+// checkMapAhead makes the first try of checkMap beside a write's reservations, if that will soon be needed.
+// Otherwise each write that came meanwhile would take a third round trip.
+func (m *method) checkMapAhead(key string, t *turn) {
+	const ahead = silentAfter / 4
+	c, now := m.client, clock()
+	next := c.fleet.nextCheck.Load()
+	due := c.mustCheckMap(now+ahead) && int64(now) >= next && c.fleet.nextCheck.CompareAndSwap(next, int64(now+ahead/2))
+	if due {
+		m.step(m.steps, new(flight), mapCheck(now)).launch(judging, askForAnchors(key), t)
+	}
+}
+
+// A mapCheck is when such a question was asked.
+type mapCheck time.Duration
+
+func (asked mapCheck) landed(f *flight, _ *turn) {
+	if f.err == nil {
+		f.client.compareAnchors(time.Duration(asked), fieldsOf(f.reply, &f.err))
+	}
+	f.recycle()
 }
 
 func (c *Client) mustCheckMap(at time.Duration) bool { return int64(at) >= c.fleet.checkedUntil.Load() }

@@ -61,9 +61,7 @@ func (b *Batch[T]) Send(ctx context.Context) []Written {
 	b.writes = nil
 	s := sending{lanes: c.newLanes(ctx), turns: make(chan struct{}, max(c.atOnce(2*reservationsAtOnce)/2, 1))}
 	results := make([]Written, len(writes))
-	s.mayHaveLost = sync.OnceValue(func() bool {
-		return c.mustCheckMap(clock()) || len(c.probeSilent()) > 0 || len(c.losses.unreported()) > 0
-	})
+	s.mayHaveLost = sync.OnceValue(c.mayHaveLost)
 	for i, w := range writes {
 		results[i].Key = w.key
 		s.reserve(w, &results[i])
@@ -97,7 +95,7 @@ func (s *sending) reserve(w *write, result *Written) {
 	var mu sync.Mutex
 	left := len(lacking)
 	for _, r := range lacking {
-		s.add(minor, newCall(r.command()), func(reply []byte, err error) {
+		s.add(minor, r.call(), func(reply []byte, err error) {
 			mu.Lock()
 			defer mu.Unlock()
 			r.token, err = textOf(reply, err)

@@ -35,7 +35,7 @@ type Result struct {
 // callHook tells the hook, if there is one, that a call begins. The result tells it how the call has ended.
 func (c *Client) callHook(ctx context.Context, call *call) func(error) {
 	if c.options.Hook == nil {
-		return func(error) {}
+		return tellNobody
 	}
 	done, began := c.options.Hook(ctx, Command{call.name(), string(call.key)}), clock()
 	return func(err error) {
@@ -48,6 +48,8 @@ func (c *Client) callHook(ctx context.Context, call *call) func(error) {
 		}
 	}
 }
+
+func tellNobody(error) {}
 
 // Stats are a client's counters since Dial, for an application's metrics.
 type Stats struct {

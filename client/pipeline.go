@@ -5,9 +5,11 @@ import (
 	"iter"
 	"sync"
 	"time"
+
+	"example.com/muster/client/internal/coalesce"
 )
 
-// A Pipeline lets one goroutine keep many calls in progress, which at high rates takes about half the processor time of a
+// A Pipeline lets one goroutine keep many calls in progress, which at high rates takes a fraction of the processor time of a
 // goroutine for each. Its methods are like those of [Store], but only begin a call. [Pipeline.Flush] sends the calls, and each
 // later gives exactly one [Outcome], which carries the tag that it was begun with.
 //
@@ -25,13 +27,16 @@ type Pipeline[T any] struct {
 
 	store   *Store[T]
 	pending int
-	unsent  unsent
-	idle    []*flight[T]
-	taken   []*flight[T] // from ended; those before next have been given out
-	next    int
+	turn    turn
+	watcher watcher
+	// attendant reads the replies of the connections on which this pipeline makes most calls.
+	attendant *coalesce.Attendant
+	idle      []*task[T]
+	taken     []*task[T] // from ended or its own reading; those before next have been given out
+	next      int
 
 	mu    sync.Mutex
-	ended []*flight[T]
+	ended []*task[T]
 	ready chan struct{}
 }
 
@@ -47,21 +52,26 @@ type Outcome[T any] struct {
 
 // Pipeline returns a pipeline with no calls.
 func (s *Store[T]) Pipeline() *Pipeline[T] {
-	return &Pipeline[T]{store: s, ready: make(chan struct{}, 1)}
+	ready := make(chan struct{}, 1)
+	return &Pipeline[T]{store: s, ready: ready, attendant: &coalesce.Attendant{Wake: ready}}
 }
 
 // Get begins a call like [Store.Get].
 func (p *Pipeline[T]) Get(ctx context.Context, tag uint64, key string) {
-	p.newFlight(ctx, tag).launch(harmless, newCall([]any{"SESSION.DESCRIBE", key}))
+	p.newTask(ctx, tag).begin(harmless, newCall([]any{"SESSION.DESCRIBE", key}))
 }
 
-// Lookup begins a call like [Store.Lookup]. It takes a goroutine, as does a write that adds aliases.
+// Lookup begins a call like [Store.Lookup].
 func (p *Pipeline[T]) Lookup(ctx context.Context, tag uint64, alias string) {
-	f := p.newFlight(ctx, tag)
-	go func() {
-		f.outcome.Session, f.outcome.Err = p.store.Lookup(asSteps(ctx), alias)
-		f.end()
-	}()
+	k := p.newTask(ctx, tag)
+	k.lookup = &aliasRead{method: p.method(ctx), alias: alias, reusesReply: p.ReuseReplies}
+	k.lookup.begin(k, &p.turn)
+}
+
+// method is for a call that takes several steps. A loss is reported only when its outcome is taken.
+func (p *Pipeline[T]) method(ctx context.Context) method {
+	steps := asSteps(ctx)
+	return method{client: p.store.client, ctx: steps, steps: steps, watcher: &p.watcher}
 }
 
 // Create begins a call like [Store.Create].
@@ -102,28 +112,34 @@ func (p *Pipeline[T]) Delete(ctx context.Context, tag uint64, key string, fence 
 func (p *Pipeline[T]) writeValue(ctx context.Context, tag uint64, args []any, key string, value T, options []Option) {
 	call, err := p.store.callWithValue(args, key, value)
 	if err != nil {
-		p.newFlight(ctx, tag).fail(err)
+		k := p.newTask(ctx, tag)
+		k.err = err
+		k.landed(&k.flight, nil)
 		return
 	}
 	p.write(ctx, tag, call, key, options)
 }
 
 func (p *Pipeline[T]) write(ctx context.Context, tag uint64, call *call, key string, options []Option) {
-	f, w := p.newFlight(ctx, tag), call.asWrite(p.store.owner, key, options)
+	k, w := p.newTask(ctx, tag), call.asWrite(p.store.owner, key, options)
+	k.writes = true
 	if len(w.aliases) == 0 {
 		call.add("ID", idOr(w.id))
-		f.launch(lasting, call)
+		k.begin(lasting, call)
 		return
 	}
-	go func() {
-		f.outcome.Stamp, f.outcome.Err = p.store.client.performWrite(asSteps(ctx), call, w)
-		f.end()
-	}()
+	call.reusesReply = true
+	(&aliasedWrite{method: p.method(ctx), call: call, write: w, then: k}).begin(&p.turn)
 }
 
 // Flush sends the calls that have been begun, in one write for each group. It never waits.
 // Without it they are sent with another goroutine's calls, or after about 10 ms.
-func (p *Pipeline[T]) Flush() { p.unsent.send() }
+//
+// If a group's connection is busy and has only just sent, its calls go a little later, with no need of another Flush.
+func (p *Pipeline[T]) Flush() {
+	p.turn.unsent.send(flushGrace)
+	p.store.client.poller.Look()
+}
 
 // Pending returns the number of calls whose outcomes have yet to be taken.
 func (p *Pipeline[T]) Pending() int { return p.pending }
@@ -135,27 +151,43 @@ func (p *Pipeline[T]) Ready() <-chan struct{} { return p.ready }
 // If it stops early, the next goes on from there.
 func (p *Pipeline[T]) Outcomes() iter.Seq[Outcome[T]] {
 	return func(yield func(Outcome[T]) bool) {
-		p.takeEnded()
+		scratch := idleScratch.Get().(*[scratchSize]byte)
+		lent := p.takeEnded(scratch[:0])
 		for more := true; more && p.next < len(p.taken); {
-			f := p.taken[p.next]
+			k := p.taken[p.next]
 			p.taken[p.next] = nil
 			p.next, p.pending = p.next+1, p.pending-1
-			more = yield(f.conclude())
-			f.recycle()
+			more = yield(k.conclude())
+			k.recycle()
 		}
 		if p.next < len(p.taken) {
 			signal(p.ready)
 		}
+		if p.next == len(p.taken) || !lent {
+			idleScratch.Put(scratch)
+		}
 	}
 }
 
-func (p *Pipeline[T]) takeEnded() {
+// scratchSize is the room for the replies that one loop over Outcomes reads itself. Further ones have buffers of their own.
+const scratchSize = 128 << 10
+
+var idleScratch = sync.Pool{New: func() any { return new([scratchSize]byte) }}
+
+func (p *Pipeline[T]) takeEnded(scratch []byte) (lent bool) {
+	if p.next < len(p.taken) { // a loop that keeps stopping early would otherwise take a new one each time
+		scratch = nil
+	}
 	if p.next >= len(p.taken)/2 {
 		p.taken, p.next = append(p.taken[:0], p.taken[p.next:]...), 0
 	}
+	p.attendant.Scratch = scratch
+	p.attendant.Read()
+	lent, p.attendant.Scratch = len(p.attendant.Scratch) > 0, nil
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.taken = append(p.taken, p.ended...)
 	clear(p.ended)
 	p.ended = p.ended[:0]
+	return lent
 }

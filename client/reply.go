@@ -52,6 +52,12 @@ func numberOf(reply []byte, err error) (int64, error) {
 	return n, err
 }
 
+// stampOf reads the reply to a write.
+func stampOf(reply []byte, err error) (Stamp, error) {
+	stamp := fieldsOf(reply, &err).stamp()
+	return stamp, err
+}
+
 // take passes the next element's first line, and returns its number.
 func (f *fields) take(want byte) int64 {
 	kind, n, length := replies.Header(f.rest)
@@ -107,23 +113,21 @@ func (f *fields) stamp() Stamp { return Stamp{Version: f.number(), Fence: f.numb
 
 // description reads a session as SESSION.DESCRIBE gives it.
 func (f *fields) description() (info Info, value []byte) {
-	info.Key, value = f.text(), f.bytes()
-	info.Version, info.Owner, info.Fence = f.number(), f.text(), f.number()
-	info.TTL = time.Duration(f.number()) * time.Millisecond
-	if info.TTL < 0 {
-		info.TTL = Forever
-	}
-	// The tags and aliases are parts of one string, which saves an allocation for each.
-	info.Tags = map[string]string{}
-	var labels string
+	key, value := f.bytes(), f.bytes()
+	// The key, owner, tags and aliases are parts of one string, which saves an allocation for each.
+	labels := string(key) + string(f.rest)
 	label := func() string {
-		if labels == "" {
-			labels = string(f.rest)
-		}
 		b := f.bytes()
 		end := max(len(labels)-len(f.rest)-len("\r\n"), 0)
 		return labels[end-len(b) : end]
 	}
+	info.Key = labels[:len(key)]
+	info.Version, info.Owner, info.Fence = f.number(), label(), f.number()
+	info.TTL = time.Duration(f.number()) * time.Millisecond
+	if info.TTL < 0 {
+		info.TTL = Forever
+	}
+	info.Tags = map[string]string{}
 	for n := f.take('*'); n > 0; n -= 2 {
 		info.addTag(label(), label())
 	}

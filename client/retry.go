@@ -75,6 +75,14 @@ type course struct {
 	tell  func(error) // tells the hook of its end, if it is one of many
 }
 
+// recycle may be called again.
+func (r *course) recycle() {
+	if r.call != nil {
+		r.call.recycle()
+		r.call = nil
+	}
+}
+
 // repeat makes attempts at a command until it is settled. It begins one only when the last has ended.
 func (c *Client) repeat(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	r := course{call: call}

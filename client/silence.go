@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -75,6 +76,9 @@ func (c *Client) lossAnywhere(ctx context.Context, alias string) error {
 // lossOfAliases is lossAnywhere for writes that are about to take aliases, which a loss may have freed.
 // It waits for no other group, unless that is known to have been recovered.
 func (c *Client) lossOfAliases(ctx context.Context, writes ...*write) error {
+	if !slices.ContainsFunc(writes, c.mayHaveLostAliases) {
+		return nil
+	}
 	asked := map[*group]bool{}
 	for _, w := range writes {
 		for _, r := range w.aliases {
@@ -89,12 +93,22 @@ func (c *Client) lossOfAliases(ctx context.Context, writes ...*write) error {
 	return nil
 }
 
+// mayHaveLost reports whether a search for losses would have anything to do. It never waits.
+func (c *Client) mayHaveLost() bool {
+	return c.mustCheckMap(clock()) || len(c.probeSilent()) > 0 || len(c.losses.unreported()) > 0
+}
+
+func (c *Client) mayHaveLostAliases(w *write) bool {
+	return slices.ContainsFunc(w.aliases, (*reservation).takesAlias) && c.mayHaveLost()
+}
+
 func (r *reservation) takesAlias() bool { return !r.isLookup && r.token != inherit }
 
 // probeSilent returns the probes of the groups whose writes have yet to be judged.
 func (c *Client) probeSilent() (probes []*probe) {
+	now := clock()
 	for _, g := range *c.fleet.groups.Load() {
-		if p := g.probeIfSilent(); p != nil {
+		if p := g.probeIfSilent(now); p != nil {
 			probes = append(probes, p)
 		}
 	}
@@ -119,8 +133,8 @@ func (c *Client) probeAll(ctx context.Context, alias string, patience time.Durat
 }
 
 // probeIfSilent returns the call that will have the group's writes judged, or nil if none is needed.
-func (g *group) probeIfSilent() *probe {
-	c, h, now := g.client, &g.hearing, clock()
+func (g *group) probeIfSilent(now time.Duration) *probe {
+	c, h := g.client, &g.hearing
 	if probed := h.probedFor.Load(); probed != nil && *probed == *g.anchor.Load() && now-time.Duration(h.at.Load()) < silentAfter {
 		return nil
 	}

@@ -21,7 +21,7 @@ func connectAt(g *group, logTime time.Duration) {
 
 func isSent(g *group, c *call) bool {
 	g.queue.push(c)
-	batch, _, _ := g.conn.nextBatch(nil)
+	batch, _ := g.conn.nextBatch(nil, 0)
 	if len(batch) > 0 {
 		g.conn.inFlight.remove(c)
 	}
@@ -81,7 +81,7 @@ func TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup(t *testing.T) {
 		asked := make(chan error)
 		go func() { asked <- next.askAboutIDs(t.Context(), r.call) }()
 		for batch := []byte(nil); len(batch) == 0; runtime.Gosched() {
-			batch, _, _ = former.conn.nextBatch(nil)
+			batch, _ = former.conn.nextBatch(nil, 0)
 		}
 		former.mu.Lock()
 		former.conn.inFlight.remove(former.conn.inFlight.first).finish(fmt.Appendf(nil, ":%d\r\n", (time.Hour+away).Milliseconds()), nil)
@@ -128,7 +128,7 @@ func TestAStaleMapDoesNotEndAWriteWhoseGroupIsRestarting(t *testing.T) {
 	asked := make(chan error, 1)
 	go func() { asked <- other.askAboutIDs(t.Context(), r.call) }()
 	for ; len(asked) == 0; runtime.Gosched() {
-		if batch, _, _ := other.conn.nextBatch(nil); len(batch) > 0 {
+		if batch, _ := other.conn.nextBatch(nil, 0); len(batch) > 0 {
 			other.mu.Lock()
 			other.conn.inFlight.remove(other.conn.inFlight.first).finish(nil, moved)
 			other.mu.Unlock()
@@ -145,12 +145,12 @@ func sendTo(g *group, r *course, logTime time.Duration) {
 	g.client.fleet.owners[r.call.hashSlot].Store(g)
 	g.client.begin(context.Background(), r, lasting)
 	g.queue.push(r.call)
-	batch, _, _ := g.conn.nextBatch(nil)
+	batch, _ := g.conn.nextBatch(nil, 0)
 	if bytes.Contains(batch, []byte("DEADLINE")) {
-		g.conn.match([]arrival{{reply: []byte(":5000\r\n")}})
+		g.conn.match([]arrival{{reply: []byte(":5000\r\n")}}, clock())
 	}
 	if bytes.Contains(batch, []byte("LOGTIME")) {
-		g.conn.match([]arrival{{reply: fmt.Appendf(nil, ":%d\r\n", logTime.Milliseconds())}})
+		g.conn.match([]arrival{{reply: fmt.Appendf(nil, ":%d\r\n", logTime.Milliseconds())}}, clock())
 	}
 }
 
@@ -169,12 +169,12 @@ func TestAWriteIsAgedFromTheLogTimeAtWhichItWasSent(t *testing.T) {
 		connectAt(g, c.atFirst)
 		var earlier, served, doubted course
 		sendTo(g, &earlier, c.atFirst)
-		g.conn.match([]arrival{{reply: []byte("+OK\r\n")}})
+		g.conn.match([]arrival{{reply: []byte("+OK\r\n")}}, clock())
 
 		g.conn.deadline.askedAt -= 2 * logTimeFreshness
 		sendTo(g, &served, time.Hour)
 		sendTo(g, &doubted, time.Hour)
-		g.conn.match([]arrival{{reply: []byte("+OK\r\n")}})
+		g.conn.match([]arrival{{reply: []byte("+OK\r\n")}}, clock())
 		g.conn.inFlight.remove(doubted.call)
 		if client.settle(t.Context(), &doubted, nil, true, errStalled, false) {
 			t.Fatalf("%s: the write is not to be repeated", name)

@@ -31,10 +31,14 @@ type write struct {
 
 func newWrite(c *command, key string, options []Option) *write {
 	w := &write{command: c, key: key}
+	w.apply(options)
+	return w
+}
+
+func (w *write) apply(options []Option) {
 	for _, apply := range options {
 		apply(w)
 	}
-	return w
 }
 
 // addAlias keeps the reservation's token only if it is for the write's own key.
@@ -130,34 +134,41 @@ func (s *Store[T]) write(ctx context.Context, call *call, key string, options []
 	return s.client.performWrite(ctx, call, call.asWrite(s.owner, key, options))
 }
 
-// asWrite applies a write's options.
+// asWrite applies a write's options. The result lasts as long as the call.
 func (c *call) asWrite(owner, key string, options []Option) *write {
-	w := newWrite(&c.command, key, options)
+	if c.write == nil {
+		c.write = new(write)
+	}
+	w := c.write
+	*w = write{command: &c.command, key: key}
+	w.apply(options)
 	w.actFor(owner)
 	c.ownID = w.ownID(key, w.id)
 	return w
 }
 
-func (c *Client) performWrite(ctx context.Context, call *call, w *write) (stamp Stamp, err error) {
+func (c *Client) performWrite(ctx context.Context, call *call, w *write) (Stamp, error) {
 	defer call.recycle()
-	once := func(id string) error {
-		call.add("ID", id)
-		reply, err := c.perform(ctx, lasting, call)
-		stamp = fieldsOf(reply, &err).stamp()
-		return err
-	}
 	if len(w.aliases) == 0 {
-		err = once(idOr(w.id))
-		return stamp, err
+		call.add("ID", idOr(w.id))
+		return stampOf(c.perform(ctx, lasting, call))
 	}
 	c.reserveInWrite(w)
+	return stampOf(c.performAliased(ctx, call, w))
+}
+
+// performAliased is perform for a write that has yet to be given its tokens and its ID.
+func (c *Client) performAliased(ctx context.Context, call *call, w *write) (reply []byte, err error) {
 	unreserved := call.command
-	err = c.withAliases(ctx, w.id, []*write{w}, func(id string) error {
+	call.hurried = true
+	err = c.withAliases(ctx, w.id, []*write{w}, func(id string) (err error) {
 		call.command = unreserved
 		w.addTokens(&call.command)
-		return once(id)
+		call.add("ID", id)
+		reply, err = c.perform(ctx, lasting, call)
+		return err
 	})
-	return stamp, err
+	return reply, err
 }
 
 // idOr returns the ID that the caller gave, or else a random one.

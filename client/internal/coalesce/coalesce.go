@@ -12,6 +12,8 @@
 // back. So there is none until wake-ups are frequent enough to threaten the client's
 // processors, and from there it grows with their rate. See meter.go.
 //
+// A goroutine that makes most of a connection's calls may read the replies itself: see [Attendant].
+//
 // Only Linux has this. Elsewhere a Poller does nothing.
 package coalesce
 
@@ -28,9 +30,9 @@ func signal(c chan<- struct{}) {
 // A process that is frozen cannot do that itself, and a repeat that arrives after its ID is forgotten applies twice.
 const DeliveryTime = 10 * time.Second
 
-func repeat(take func() error) (err error) {
+func repeat(take func(*Attendant) error) (err error) {
 	for err == nil {
-		err = take()
+		err = take(nil)
 	}
 	return err
 }

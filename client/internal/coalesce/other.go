@@ -2,7 +2,10 @@
 
 package coalesce
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // Poller leaves connections to Go's network poller.
 type Poller struct{}
@@ -16,6 +19,32 @@ func (*Poller) Adopt(conn *net.TCPConn) (net.Conn, error) { return conn, nil }
 // WakeInTurn sends to c at once, unless it is full.
 func (*Poller) WakeInTurn(c chan<- struct{}) { signal(c) }
 
+// An Alarm is one of Go's timers.
+type Alarm struct{ timer *time.Timer }
+
+// WakeAfter sets an alarm, which will signal c after d.
+func (*Poller) WakeAfter(a *Alarm, d time.Duration, c chan<- struct{}) {
+	a.Stop()
+	a.timer = time.AfterFunc(d, func() { signal(c) })
+}
+
+// Stop may be too late to prevent the signal.
+func (a *Alarm) Stop() {
+	if a.timer != nil {
+		a.timer.Stop()
+	}
+}
+
+// Look does nothing.
+func (*Poller) Look() {}
+
+// Attend cannot, so nothing is ever offered.
+func Attend(net.Conn, *Attendant) bool { return false }
+
+type reader struct{}
+
+func (*reader) accept(*Attendant) {}
+
 // Close does nothing.
 func (*Poller) Close() {}
 
@@ -23,7 +52,7 @@ func (*Poller) Close() {}
 func HasEnded(net.Conn) bool { return false }
 
 // Serve calls take until it fails.
-func Serve(_ net.Conn, take func() error) error { return repeat(take) }
+func Serve(_ net.Conn, take func(*Attendant) error) error { return repeat(take) }
 
 // Gather cannot.
 func Gather(net.Conn) bool { return false }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -28,25 +29,32 @@ type Poller struct {
 	short          []*reader // those that it reads itself in this turn
 
 	turnMu  sync.Mutex
-	pausing bool
+	pausing atomic.Bool       // changes only under both mutexes
 	writers int               // woken, or waiting to be, since the last turn
 	waiting []chan<- struct{} // for the end of the pause
-	woken   []chan<- struct{} // the last turn's, whose memory the next one reuses
+	alarms  []*Alarm
+	timerAt time.Duration // when the timer goes off, or never
 
-	mu      sync.Mutex
-	conns   map[int32]*conn // by descriptor
+	mu       sync.Mutex      // is taken before turnMu
+	conns    map[int32]*conn // by descriptor
+	events   []unix.EpollEvent
+	found    int // connections that were ready, since the last turn
+	lookedAt atomic.Int64
+	offers   []offer
+
 	stopped chan struct{}
 	close   sync.Once
 }
 
 // New starts a Poller.
 func New() (*Poller, error) {
-	m, began := new(meter), time.Now()
-	return newPoller(func(wakeUps int) time.Duration { return m.pause(time.Since(began), wakeUps) })
+	m := new(meter)
+	return newPoller(func(wakeUps int) time.Duration { return m.pause(clock(), wakeUps) })
 }
 
 func newPoller(pause func(wakeUps int) time.Duration) (*Poller, error) {
-	p := &Poller{pause: pause, conns: map[int32]*conn{}, stopped: make(chan struct{})}
+	p := &Poller{pause: pause, conns: map[int32]*conn{}, stopped: make(chan struct{}), timerAt: never}
+	p.events = make([]unix.EpollEvent, maxEvents)
 	var errs [3]error
 	p.sockets, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.alarmFD, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -72,8 +80,14 @@ func (p *Poller) Close() {
 	p.close.Do(func() {
 		p.alarm.Close()
 		<-p.stopped
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.turnMu.Lock()
+		defer p.turnMu.Unlock()
+		p.endPause(false)
 		unix.Close(p.sockets)
 		unix.Close(p.timer)
+		p.timer = -1
 	})
 }
 
@@ -82,7 +96,7 @@ func (p *Poller) WakeInTurn(c chan<- struct{}) {
 	p.turnMu.Lock()
 	defer p.turnMu.Unlock()
 	p.writers++
-	if p.pausing {
+	if p.pausing.Load() {
 		p.waiting = append(p.waiting, c)
 	} else {
 		signal(c)
@@ -91,17 +105,16 @@ func (p *Poller) WakeInTurn(c chan<- struct{}) {
 
 func (p *Poller) run(alarm syscall.RawConn) {
 	defer close(p.stopped)
-	defer p.endPause(false)
-	events := make([]unix.EpollEvent, maxEvents)
+	events := make([]unix.EpollEvent, 2)
 	armed := false
 	// The function returns false to sleep until alarm is ready again, which it does until Close.
 	alarm.Read(func(uintptr) bool {
 		if armed && poll(p.alarmFD, events) == 0 {
 			return false
 		}
-		p.arm(p.wakeReady(events))
+		p.turn()
 		for _, r := range p.short {
-			r.readOrWake()
+			r.readOrWake(nil, shortRead)
 		}
 		clear(p.short)
 		p.short = p.short[:0]
@@ -110,59 +123,69 @@ func (p *Poller) run(alarm syscall.RawConn) {
 	})
 }
 
-// wakeReady wakes the goroutines whose connections can be read or written.
-// It returns how many connections those are.
-func (p *Poller) wakeReady(events []unix.EpollEvent) (ready int) {
+func (p *Poller) turn() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for n := len(events); n == len(events); {
-		n = poll(p.sockets, events)
-		ready += n
-		for _, e := range events[:n] {
+	now := clock()
+	p.look(now)
+	p.arm(now, p.takeBack(now))
+}
+
+// look wakes the goroutines that wait for connections which can now be read or written, and offers
+// the input of those that are served. p.mu must be held.
+func (p *Poller) look(now time.Duration) {
+	p.lookedAt.Store(int64(now))
+	for n := len(p.events); n == len(p.events); {
+		n = poll(p.sockets, p.events)
+		p.found += n
+		for _, e := range p.events[:n] {
 			if c := p.conns[e.Fd]; c != nil {
-				p.schedule(c.ready(e.Events))
+				if r := c.ready(e.Events); r != nil {
+					p.offer(r, now)
+				}
 			}
 		}
 	}
-	return ready
 }
 
 func (p *Poller) schedule(r *reader) {
-	switch {
-	case r == nil:
-	case r.heavy.Load() || len(p.short) == shortReadsInTurn:
+	if r.heavy.Load() || len(p.short) == shortReadsInTurn {
 		signal(r.turn)
-	default:
+	} else {
 		p.short = append(p.short, r)
 	}
 }
 
-// arm lets the waiting writers go, and sets what begins the next turn: the timer or any socket.
-func (p *Poller) arm(readers int) {
+// arm lets the waiting writers go, and sets what begins the next turn: the end of a pause, or
+// else any socket, the next alarm or the end of the next offer. p.mu must be held.
+func (p *Poller) arm(now, nextOffer time.Duration) {
 	p.turnMu.Lock()
-	wakeUps := readers + p.writers
-	p.writers = 0
-	p.turnMu.Unlock()
-	pause := p.pause(wakeUps)
+	defer p.turnMu.Unlock()
+	pause := p.pause(p.found + p.writers)
+	p.found, p.writers = 0, 0
 	p.endPause(pause > 0)
-	if pause == 0 {
-		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
-		unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.alarmFD), unix.EPOLL_CTL_MOD, uintptr(p.sockets),
-			uintptr(unsafe.Pointer(&event)), 0, 0)
+	next := min(p.ring(now), nextOffer)
+	if p.timerAt <= now {
+		p.timerAt = never
+	}
+	if pause > 0 {
+		p.turnBy(now + pause)
 		return
 	}
-	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pause))}
-	unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+	p.turnBy(next)
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
+	unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.alarmFD), unix.EPOLL_CTL_MOD, uintptr(p.sockets),
+		uintptr(unsafe.Pointer(&event)), 0, 0)
 }
 
-// endPause wakes those who waited for it, and says whether another pause begins.
+// endPause wakes those who waited for it, and says whether another pause begins. Both mutexes must be held.
 func (p *Poller) endPause(another bool) {
-	p.turnMu.Lock()
-	p.pausing, p.waiting, p.woken = another, p.woken[:0], p.waiting
-	p.turnMu.Unlock()
-	for _, c := range p.woken {
+	p.pausing.Store(another)
+	for _, c := range p.waiting {
 		signal(c)
 	}
+	clear(p.waiting)
+	p.waiting = p.waiting[:0]
 }
 
 // poll returns how many events are ready in a set, without waiting.

@@ -13,11 +13,14 @@ import (
 // Poller itself reads up to shortRead bytes from each of so many connections in a turn, and hands on the rest.
 const shortRead, shortReadsInTurn = 16 << 10, 16
 
-// A reader takes a connection's input, on the Poller's goroutine or on that of Serve.
+// A reader takes a connection's input, on the goroutine of the Poller, of Serve or of an Attendant.
 type reader struct {
-	take  func() error
+	take  func(by *Attendant) error
 	turn  chan struct{} // wakes Serve
 	heavy atomic.Bool   // the last input was not short
+
+	attendant    atomic.Pointer[Attendant]
+	offeredUntil atomic.Int64 // a reading of clock, or zero if no input is on offer
 
 	mu    sync.Mutex // held while take runs
 	quota int        // of bytes that it may still read
@@ -26,7 +29,8 @@ type reader struct {
 
 // Serve calls take whenever nc may have input, one call at a time, and returns its first error. Take must read from
 // nc, return any error of that, and wait for nothing else. Such reads fail with a temporary error in place of waiting.
-func Serve(nc net.Conn, take func() error) error {
+// It is told which Attendant calls it, if one does.
+func Serve(nc net.Conn, take func(by *Attendant) error) error {
 	c, adopted := nc.(*conn)
 	if !adopted {
 		return repeat(take)
@@ -34,7 +38,7 @@ func Serve(nc net.Conn, take func() error) error {
 	r := &reader{take: take, turn: make(chan struct{}, 1)}
 	for c.reader.Store(r); ; <-r.turn {
 		r.mu.Lock()
-		r.drain(math.MaxInt)
+		r.drain(nil, math.MaxInt)
 		err := r.err
 		r.mu.Unlock()
 		if err != nil {
@@ -44,9 +48,9 @@ func Serve(nc net.Conn, take func() error) error {
 }
 
 // drain reports whether it has left nothing for Serve to do. r.mu must be held.
-func (r *reader) drain(quota int) bool {
+func (r *reader) drain(by *Attendant, quota int) bool {
 	for r.quota = quota; r.err == nil; {
-		r.err = r.take()
+		r.err = r.take(by)
 	}
 	r.heavy.Store(quota-r.quota >= shortRead)
 	if r.err == unix.EAGAIN {
@@ -55,12 +59,12 @@ func (r *reader) drain(quota int) bool {
 	return r.err == nil && r.quota > 0
 }
 
-// readOrWake is the Poller's answer to input.
-func (r *reader) readOrWake() {
+// readOrWake reads up to so many bytes if it can, and leaves all else to Serve.
+func (r *reader) readOrWake(by *Attendant, quota int) {
 	done := false
 	locked := r.mu.TryLock()
 	if locked {
-		done = r.drain(shortRead)
+		done = r.drain(by, quota)
 		r.mu.Unlock()
 	}
 	if !done {

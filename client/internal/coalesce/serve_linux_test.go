@@ -30,7 +30,7 @@ func TestServedConnectionsLoseNothing(t *testing.T) {
 		})
 		all.Go(func() {
 			got, buffer := []byte(nil), make([]byte, 4096)
-			err := Serve(near, func() error {
+			err := Serve(near, func(*Attendant) error {
 				n, err := near.Read(buffer)
 				got = append(got, buffer[:n]...)
 				return err
@@ -53,7 +53,9 @@ func TestAFullSocketHoldsUpOnlyAFlushThatMayWaitAndCloseEndsThat(t *testing.T) {
 		t.Fatal("it sent everything to a peer that reads nothing")
 	}
 	errs := make(chan error)
-	go func() { errs <- Serve(near, func() error { _, err := near.Read(make([]byte, 1)); return err }) }()
+	go func() {
+		errs <- Serve(near, func(*Attendant) error { _, err := near.Read(make([]byte, 1)); return err })
+	}()
 	go func() { _, err := Flush(near, true); errs <- err }()
 	near.Close()
 	for range 2 {
