@@ -17,7 +17,7 @@ type loadCmd struct {
 }
 
 func (c *loadCmd) Run(l *lab) error {
-	c.Keep = true // the whole fleet is about to be removed
+	c.NewFleet, c.Keep = true, true // the whole fleet has just been made, and is about to be removed
 	result, err := bench.Run(l.Ctx, l.store(c.Load), c.Load, c.Plan, l.progress)
 	if err != nil || c.PreloadOnly {
 		return err

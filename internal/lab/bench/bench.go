@@ -104,9 +104,9 @@ func (b *Bench) addLane(index, part int, hands []popularity, firstConnection, co
 	}}
 	l.oracle = oracle.New(oracle.Config{
 		Keys: keys, Identity: l.names.identity, FirstStamp: uint64(time.Now().UnixNano()), TTL: b.load.TTL,
-		Aliases: !b.load.Plain,
+		Aliases: !b.load.Plain, Empty: b.load.NewFleet,
 	})
-	l.mix = mix{load: &b.load, oracle: l.oracle, popular: hands[part], keys: make([]keyUse, keys)}
+	l.mix = mix{load: &b.load, oracle: l.oracle, popular: newDraws(hands[part]), keys: make([]keyUse, keys)}
 	l.client = b.store.Open(ClientConfig{
 		Group: group, Connections: connections, FirstConnection: firstConnection,
 		Pipeline: b.load.Pipeline, Deadline: b.load.Deadline, Deliver: l.deliver,
@@ -155,7 +155,11 @@ func (b *Bench) Preload(ctx context.Context) error {
 	began := clock()
 	fmt.Fprintf(b.progress, "loading %d groups\n", len(b.load.Groups))
 	var created int64
-	for _, kind := range []oracle.Kind{oracle.Read, oracle.Create} {
+	kinds := []oracle.Kind{oracle.Read, oracle.Create}
+	if b.load.NewFleet {
+		kinds = kinds[1:]
+	}
+	for _, kind := range kinds {
 		sweeps, err := b.sweep(ctx, kind)
 		if err != nil {
 			return err

@@ -77,6 +77,9 @@ type Load struct {
 	Spread bool    `help:"Spread the keys over all hash slots, as for a resize. Each group in the results is then a share of the load."`
 	Groups Numbers `placeholder:"0-9,12" help:"Load only the groups with these numbers, counting from 0."`
 	Shard  Shard   `default:"0/1" placeholder:"I/N" help:"Be client machine I of N, counting from 0: take a share of the keys and of the rate."`
+
+	// NewFleet is set by a program that has just made the fleet. No earlier run's sessions need then be looked for.
+	NewFleet bool `kong:"-"`
 }
 
 func (l *Load) check(groups int) error {

@@ -1,9 +1,7 @@
 package bench
 
 import (
-	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"example.com/muster/internal/lab/bench/oracle"
@@ -11,34 +9,6 @@ import (
 
 // expiryGrace is how long after its deadline a session is expected to be gone.
 const expiryGrace = 100 * time.Millisecond
-
-// popularity holds, for each key of a lane, the share of the group's operations that go to it
-// and to the keys before it.
-type popularity []float64
-
-// deal hands a group's sessions out to so many parts like cards, the most popular first.
-func deal(load *Load, parts int) []popularity {
-	weight := func(rank int) float64 { return math.Pow(float64(rank+1), -load.Skew) }
-	var total float64
-	for rank := range load.Sessions {
-		total += weight(rank)
-	}
-	hands, sums := make([]popularity, parts), make([]float64, parts)
-	sums[0] = load.Hot
-	for rank := range load.Sessions {
-		part := rank % parts
-		sums[part] += weight(rank) / total * (1 - load.Hot)
-		hands[part] = append(hands[part], sums[part])
-	}
-	return hands
-}
-
-func (p popularity) share() float64 { return p[len(p)-1] }
-
-func (p popularity) draw() int {
-	key, _ := slices.BinarySearch(p, rand.Float64()*p.share())
-	return key
-}
 
 // mix chooses a lane's operations.
 //
@@ -48,7 +18,7 @@ func (p popularity) draw() int {
 type mix struct {
 	load    *Load
 	oracle  *oracle.Oracle
-	popular popularity
+	popular *draws
 	keys    []keyUse
 	// The keys to create again: those deleted, and those that will have expired by some time.
 	deleted, expiring queue[vacancy]
@@ -68,7 +38,7 @@ func (m *mix) reads() bool { return rand.Float64() < m.load.readShare() }
 
 func (m *mix) choose(now time.Duration) (oracle.Kind, int) {
 	if m.reads() {
-		return oracle.Read, m.popular.draw()
+		return oracle.Read, m.popular.next(m.oracle)
 	}
 	switch kind := m.writeKind(); kind {
 	case oracle.Update:
@@ -83,7 +53,7 @@ func (m *mix) choose(now time.Duration) (oracle.Kind, int) {
 			return m.change(kind, key)
 		}
 	}
-	key := m.popular.draw()
+	key := m.popular.next(m.oracle)
 	if m.oracle.Absent(key) && !m.keys[key].changing {
 		return m.change(oracle.Create, key)
 	}

@@ -58,6 +58,7 @@ type Request struct {
 	Value    []byte
 	TTL      time.Duration // for an Expire
 	Deadline time.Duration // by the generator's clock, when the operation has failed
+	Untimed  bool          // it is one of a sweep's, so it does not matter which connection takes it
 }
 
 // AwaitWrite waits until a create that has reserved its aliases ahead is due to write. It is

@@ -1,6 +1,10 @@
 package oracle
 
-import "time"
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
 
 // position orders the states of one key: 2v is the session at version v, and 2v+1 its absence
 // some time after version v. Zero means that nothing is known yet.
@@ -22,6 +26,8 @@ type state struct {
 type history struct {
 	newest state    // no operation that begins from now on may see anything older
 	ended  position // the latest absence that a saved delete or create proves
+	// intact is the hash of the last value that was made for the key, or was found to be intact. Making one again costs thirty times as much.
+	intact uint64
 
 	// Writes that may yet turn out to have been saved. One given up in doubt counts for good.
 	openFences  int32 // creates and handovers
@@ -41,11 +47,13 @@ type Config struct {
 	FirstStamp uint64               // above the stamps of all earlier runs on these keys
 	TTL        time.Duration        // what an Expire asks for
 	Aliases    bool                 // whether a create gives its session some
+	Empty      bool                 // the store is known to have none of the keys
 }
 
 // Oracle follows the operations on a set of keys. It is not safe for concurrent use: the order
 // of its calls is its clock, so call Begin before sending and Finish after receiving.
-// The first operation on each key must be a read, whose answer is taken on trust if intact.
+// The first operation on each key must be a read, whose answer is taken on trust if intact,
+// unless the store is known to be empty.
 type Oracle struct {
 	config Config
 	keys   []history
@@ -56,16 +64,23 @@ type Oracle struct {
 	ring         []Op
 	oldest, next Ticket
 	doubtful     map[uint64]*Op // writes given up with no outcome, by stamp
+	warmth       uint64         // keeps the compiler from dropping Warm
 }
 
 // New returns an oracle that knows nothing yet about its keys.
 func New(config Config) *Oracle {
-	return &Oracle{
+	o := &Oracle{
 		config:   config,
 		keys:     make([]history, config.Keys),
 		ring:     make([]Op, 64),
 		doubtful: map[uint64]*Op{},
 	}
+	for key := range o.keys {
+		if config.Empty {
+			o.keys[key].newest.position = at(0) + 1
+		}
+	}
+	return o
 }
 
 // Op returns an unfinished operation. Every *Op is valid until the next Begin or Repeat.
@@ -107,6 +122,26 @@ func (o *Oracle) Begin(kind Kind, key int, now time.Duration) *Op {
 		h.mortal, h.mortalFence, h.deadline = true, op.Fence, now+o.config.TTL-o.config.TTL/1000
 	}
 	return op
+}
+
+// Made takes the value of a write, as AppendValue or AppendContext has made it.
+func (o *Oracle) Made(write *Op, value []byte) { o.keys[write.Key].intact = xxh3.Hash(value) }
+
+func (o *Oracle) isIntact(key int, value []byte) bool {
+	h, hash := &o.keys[key], xxh3.Hash(value)
+	if hash != h.intact && !Intact(value, o.config.Identity(key)) {
+		return false
+	}
+	h.intact = hash
+	return true
+}
+
+// Warm brings what is known of some keys into the cache. Their misses then overlap.
+func (o *Oracle) Warm(keys []int) {
+	for _, key := range keys {
+		h := &o.keys[key]
+		o.warmth += uint64(h.newest.position) + uint64(h.deadline)
+	}
 }
 
 // Repeat starts a second sending of a write that has just been given a final answer.

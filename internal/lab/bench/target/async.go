@@ -18,7 +18,8 @@ type async struct {
 	close     context.CancelFunc
 
 	pipelines []*client.Pipeline[[]byte]
-	turn      int                        // the one for the next request
+	turn      int // the one for the next request
+	sent      int
 	busy      []*client.Pipeline[[]byte] // those with calls pending
 
 	calls  []asked // by tag
@@ -60,9 +61,15 @@ func (a *async) Room() bool {
 // mostAsyncCalls bounds a lane's calls in progress. Any more wait in the schedule, and are timed from when they were due.
 const mostAsyncCalls = 4096
 
+// untimedRun is how many untimed requests in a row take one connection, so that they and their reservations share packets.
+const untimedRun = 128
+
 func (a *async) Send(r *bench.Request) {
 	p, ctx, key := a.pipelines[a.turn], a.deadlines.For(r), string(r.Name)
-	a.turn = (a.turn + 1) % len(a.pipelines)
+	a.sent++
+	if !r.Untimed || a.sent%untimedRun == 0 {
+		a.turn = (a.turn + 1) % len(a.pipelines)
+	}
 	if p.Pending() == 0 {
 		a.busy = append(a.busy, p)
 	}

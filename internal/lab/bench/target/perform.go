@@ -73,7 +73,7 @@ func withAliases(ctx context.Context, c *client.Client, key string, r *bench.Req
 }
 
 func aliasOptions(key string, life uint64) (options []client.Option, names [bench.Aliases]string) {
-	options = []client.Option{client.TTL(bench.Lifetime)}
+	options = append(make([]client.Option, 0, 2+bench.Aliases), lifetime)
 	for n := range names {
 		names[n] = alias(n, key, life)
 		options = append(options, client.Alias(names[n]))
@@ -81,12 +81,14 @@ func aliasOptions(key string, life uint64) (options []client.Option, names [benc
 	return options, names
 }
 
+var lifetime = client.TTL(bench.Lifetime)
+
 var aliasKinds = [bench.Aliases]string{"bench:ip:", "bench:teid:", "bench:guti:"}
 
 // alias names one alias of a session. It has no hash tag, so as a rule it is in another group.
 func alias(n int, key string, life uint64) string {
-	var room [32]byte
-	return aliasKinds[n] + string(appendAliasEnd(room[:0], key, life))
+	var room [48]byte
+	return string(appendAliasEnd(append(room[:0], aliasKinds[n]...), key, life))
 }
 
 func appendAliasEnd(name []byte, key string, life uint64) []byte {
