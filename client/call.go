@@ -48,6 +48,7 @@ type call struct {
 	prev, next *call
 	windowUsed float64 // when its last attempt was sent; see throttle.go
 	sentAt     time.Duration
+	sentOld    bool // see backlog.go
 
 	// Whoever takes the call out of its list ends the attempt: it sets one of reply
 	// and err, and then sends to done, which has room.

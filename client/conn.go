@@ -58,6 +58,7 @@ type conn struct {
 	inFlight  callList
 	classes   classCounts         // see throttle.go
 	interim   interim             // see raw.go
+	backlog   backlog             // see backlog.go
 	spacing   spacing             // see spacing.go
 	attendant *coalesce.Attendant // as the poller has it
 	deadline  deadline            // see deadline.go

@@ -102,7 +102,7 @@ func (g *group) enqueue(ctx context.Context, c *call) error {
 	case !g.owns(c):
 		return errRerouted
 	}
-	c.sent = false
+	c.sent, c.sentOld = false, false
 	g.regular.vote(c.attendant)
 	if g.conn != nil && c.isHurried() {
 		g.conn.spacing.hurried = true
@@ -136,22 +136,28 @@ func (g *group) await(ctx context.Context, c *call) (reply []byte, sent bool, er
 func (g *group) withdraw(c *call) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if c.list == &g.queue && !c.sent && !c.aging.inDoubt {
-		g.queue.remove(c).finish(nil, g.whyUnanswered())
+	if g.isQueued(c) && !c.sent && !c.aging.inDoubt {
+		c.list.remove(c).finish(nil, g.whyUnanswered())
 	}
+}
+
+// isQueued reports whether a call waits to be sent, and is not held back by an overload. g.mu must be held.
+func (g *group) isQueued(c *call) bool {
+	t := &g.throttles[c.terms.class]
+	return c.list == &g.queue || c.list == &t.old && t.window == 0
 }
 
 // abandon ends the wait for an attempt whose context has ended.
 func (g *group) abandon(c *call) (reply []byte, sent bool, err error) {
 	g.mu.Lock()
-	switch c.list {
-	case nil: // the attempt is just ending
+	switch t := &g.throttles[c.terms.class]; {
+	case c.list == nil: // the attempt is just ending
 		g.mu.Unlock()
 		<-c.done
 		return c.reply, c.sent, c.err
-	case &g.queue:
-		g.queue.remove(c)
-	case &g.throttles[c.terms.class].held:
+	case g.isQueued(c):
+		c.list.remove(c)
+	case c.list == &t.held || c.list == &t.old:
 		c.list.remove(c)
 		g.mu.Unlock()
 		return nil, false, errHeldBack
@@ -223,7 +229,7 @@ func (g *group) awaitCalls() bool {
 			g.mu.Unlock()
 			return true
 		}
-		if g.queue.len+g.throttles.held() > 0 {
+		if g.queue.len+g.throttles.waiting() > 0 {
 			if g.dialDue(g.outage.leader) {
 				g.outage.leader = newDial()
 				g.mu.Unlock()
@@ -354,6 +360,7 @@ func (g *group) failUnsent(chosen func(*call) bool, err error) {
 	g.queue.failIf(chosen, err)
 	for i := range g.throttles {
 		g.throttles[i].held.failIf(chosen, err)
+		g.throttles[i].old.failIf(chosen, err)
 	}
 }
 
@@ -376,5 +383,5 @@ func (g *group) expire(now time.Duration) {
 			}
 		}
 	}
-	g.queue.failIf(func(c *call) bool { return now >= c.expires }, g.whyUnanswered())
+	g.failUnsent(func(c *call) bool { return now >= c.expires }, g.whyUnanswered())
 }

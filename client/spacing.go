@@ -59,7 +59,7 @@ func (s *spacing) due(queued, inFlight int) time.Duration {
 func (c *conn) holds(now, grace time.Duration) bool {
 	g, s := c.group, &c.spacing
 	due := s.due(g.queue.len, c.inFlight.len)
-	if now < due && g.throttles.held() == 0 {
+	if now < due && g.throttles.waiting() == 0 {
 		if at := due + grace; s.alarmAt <= now || at < s.alarmAt {
 			s.alarmAt = at
 			g.client.poller.WakeAfter(&s.alarm, at-now, g.wake)

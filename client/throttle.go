@@ -36,8 +36,9 @@ var errHeldBack = errors.New("the group refuses calls of this priority for lack 
 type throttle struct {
 	window                 float64 // zero if there is none
 	refusedAt, pausedUntil time.Duration
-	held                   callList
-	nextExpiry             time.Duration // no later than that of any that is held
+	// held wait for the window, and old also for that in backlog.go. Only while there is a window do those count as held back.
+	held, old  callList
+	nextExpiry time.Duration // no later than that of any that is held
 }
 
 // throttles are a group's, and classCounts a connection's attempts in flight. Both are by priority.
@@ -51,8 +52,10 @@ func (t *throttle) hasRoom(inFlight int, now time.Duration) bool {
 	return t.window == 0 || now >= t.pausedUntil && inFlight < max(int(t.window), 1)
 }
 
-func (t *throttle) hold(c *call) {
-	t.held.push(c)
+func (t *throttle) hold(c *call) { t.keep(&t.held, c) }
+
+func (t *throttle) keep(in *callList, c *call) {
+	in.push(c)
 	t.nextExpiry = min(t.nextExpiry, c.heldUntil())
 }
 
@@ -98,23 +101,36 @@ func (t *throttle) pause(now time.Duration) {
 func (ts *throttles) expire(now time.Duration) {
 	for i := range ts {
 		t := &ts[i]
-		if now < t.nextExpiry {
+		if now < t.nextExpiry || t.window == 0 {
 			continue
 		}
 		t.nextExpiry = math.MaxInt64
-		t.held.failIf(func(c *call) bool {
+		isDue := func(c *call) bool {
 			until := c.heldUntil()
 			if now < until {
 				t.nextExpiry = min(t.nextExpiry, until)
 			}
 			return now >= until
-		}, errHeldBack)
+		}
+		t.held.failIf(isDue, errHeldBack)
+		t.old.failIf(isDue, errHeldBack)
 	}
 }
 
 func (ts *throttles) held() (calls int) {
 	for i := range ts {
 		calls += ts[i].held.len
+		if ts[i].window != 0 {
+			calls += ts[i].old.len
+		}
+	}
+	return calls
+}
+
+// waiting also counts the calls that are only old.
+func (ts *throttles) waiting() (calls int) {
+	for i := range ts {
+		calls += ts[i].held.len + ts[i].old.len
 	}
 	return calls
 }
@@ -122,7 +138,15 @@ func (ts *throttles) held() (calls int) {
 // released returns the held calls of the highest priority that may send one now, or nil. The group's mutex must be held, as for all below.
 func (c *conn) released(now time.Duration) *callList {
 	for class := len(c.classes) - 1; class >= 0; class-- {
-		if t := &c.group.throttles[class]; t.held.len > 0 && t.hasRoom(c.classes[class], now) {
+		t := &c.group.throttles[class]
+		for t.held.len > 0 && t.held.first.isOld(now) {
+			t.keep(&t.old, t.held.remove(t.held.first))
+		}
+		switch {
+		case !t.hasRoom(c.classes[class], now):
+		case t.old.len > 0 && c.backlog.hasRoom(c.inFlight.len, t.held.len > 0):
+			return &t.old
+		case t.held.len > 0:
 			return &t.held
 		}
 	}
@@ -138,21 +162,31 @@ func (c *conn) nextCall(now time.Duration) *call {
 		if t.held.len == 0 && now-t.refusedAt > liftAfter {
 			t.window = 0
 		}
-		if t.held.len == 0 && t.hasRoom(c.classes[call.terms.class], now) {
+		switch {
+		case call.isOld(now):
+			t.keep(&t.old, call)
+		case t.held.len == 0 && t.hasRoom(c.classes[call.terms.class], now) && (t.window == 0 || t.old.len == 0):
 			return call
+		default:
+			t.hold(call)
 		}
-		t.hold(call)
 	}
-	if held := c.released(now); held != nil {
-		return held.remove(held.first)
+	held := c.released(now)
+	if held == nil {
+		return nil
 	}
-	return nil
+	call := held.remove(held.first)
+	call.sentOld = held == &g.throttles[call.terms.class].old
+	return call
 }
 
 // countSent gives an attempt its place in the window.
 func (c *conn) countSent(call *call) {
 	class := call.terms.class
 	c.classes[class]++
+	if call.sentOld {
+		c.backlog.inFlight++
+	}
 	call.windowUsed = c.group.throttles[class].used(c.classes[class])
 }
 
@@ -166,6 +200,9 @@ func (c *conn) countReply(call *call, v verdict, failure error, now time.Duratio
 		t.refused(call, c.classes[class], now)
 	}
 	c.classes[class]--
+	if call.sentOld {
+		c.backlog.noteReply(now-call.sentAt, c.group.throttles.waiting() > 0)
+	}
 }
 
 // isShed reports whether a voter has refused a call because it is overloaded.
