@@ -7,6 +7,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -187,4 +189,79 @@ func TestPipelinedWritesSayTrulyWhetherTheyWereApplied(t *testing.T) {
 			}
 		}
 	}
+}
+
+// With no hook, the steps of these calls are taken by whichever goroutine reads a reply.
+func TestPipelinedCallsWithAliasesHaveTheOutcomesOfOrdinaryOnes(t *testing.T) {
+	ctx, revoked := t.Context(), says("REVOKED the reservation is gone")
+	for name, s := range map[string]*script{
+		"calm":                   {},
+		"a lost reservation":     {command: "alias.reserve", mishaps: []mishap{lostReply}},
+		"a revoked write":        {command: "session.create", mishaps: []mishap{revoked, revoked}},
+		"a lost write":           {command: "session.create", mishaps: []mishap{lostReply}},
+		"a lost look-up":         {command: "session.describe", mishaps: []mishap{lostReply}},
+		"a guess with no answer": {command: "alias.get", with: "guessed", mishaps: []mishap{says("ERR not now")}, endless: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, other := client.Bytes((&stage{script: s}).connect(t, patient)).Pipeline(), scripted(t, &script{})
+			p.ReuseReplies = true
+			key, ip, guessed, moved, taken := unique("pdu"), unique(inGroup0), unique("guessed"), unique(inGroup1), unique("taken")
+			holder, heir := unique("holder"), unique("heir")
+			must(other.Create(ctx, holder, "a", nil, client.Alias(taken)))
+			p.Create(ctx, 0, key, "a", nil, client.Alias(ip), client.Alias(guessed), client.Alias(moved))
+			p.Create(ctx, 1, unique("rival"), "a", nil, client.Alias(unique("free")), client.Alias(taken))
+			created := outcomesOf(t, p)
+			require.NoError(t, created[0].Err)
+			if err, ok := errors.AsType[*client.AliasError](created[1].Err); !ok || err.Key != holder {
+				t.Errorf("a write whose alias is taken gave %v", created[1].Err)
+			}
+
+			must(other.Update(ctx, key, created[0].Fence, nil, client.Unalias(moved)))
+			must(other.Create(ctx, heir, "b", nil, client.Alias(moved)))
+			for tag, alias := range []string{ip, guessed, moved, taken, unique("absent")} {
+				p.Lookup(ctx, uint64(tag), alias)
+			}
+			found := outcomesOf(t, p)
+			for tag, want := range []string{key, key, heir, holder, ""} {
+				if o := found[uint64(tag)]; o.Key != want || errors.Is(o.Err, client.ErrNotFound) != (want == "") {
+					t.Errorf("look-up %d found %q, %v; want %q", tag, o.Key, o.Err, want)
+				}
+			}
+		})
+	}
+}
+
+// Each pipeline reads the replies to the others' calls too, and some loops stop early.
+func TestPipelinesThatShareAClientEachGetTheirOwnValues(t *testing.T) {
+	store, ctx := client.Bytes(rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}})), t.Context()
+	keys := make([]string, 50)
+	value := func(i uint64) []byte { return bytes.Repeat([]byte(keys[i]), 20+int(i)*4) }
+	for i := range keys {
+		keys[i] = unique("pdu")
+		must(store.Create(ctx, keys[i], "a", value(uint64(i)), client.TTL(time.Hour)))
+	}
+	var all sync.WaitGroup
+	for _, window := range []int{1, 7, 30, 400} {
+		all.Go(func() {
+			p := store.Pipeline()
+			p.ReuseReplies = true
+			for begun := 0; begun < 30*window || p.Pending() > 0; {
+				for ; begun < 30*window && p.Pending() < window; begun++ {
+					i := rand.N(len(keys))
+					p.Get(ctx, uint64(i), keys[i])
+				}
+				p.Flush()
+				<-p.Ready()
+				for o := range p.Outcomes() {
+					if o.Err != nil || !bytes.Equal(o.Value, value(o.Tag)) {
+						t.Errorf("a read of %s gave %.40q, %v", keys[o.Tag], o.Value, o.Err)
+					}
+					if rand.N(100) == 0 {
+						break
+					}
+				}
+			}
+		})
+	}
+	all.Wait()
 }

@@ -33,6 +33,8 @@ func (c *throttled) offer(ctx context.Context, calls int) (r *course) {
 	for range calls {
 		r = &course{call: newCall([]any{"GET", "k"})}
 		c.group.client.begin(ctx, r, harmless)
+		r.call.began = c.now
+		r.call.expires = c.now + patience
 		_ = c.group.enqueue(ctx, r.call)
 	}
 	return r
@@ -74,6 +76,9 @@ func TestAWindowIsAtMostHalvedInARoundTripAndIsThenLifted(t *testing.T) {
 	c.reply(3, shed)
 	expect("after three refusals", 67)
 	c.now += 2 * liftAfter
+	for call := c.group.throttles[PriorityExisting].held.first; call != nil; call = call.next {
+		call.began = c.now // an old one would also wait for the window in backlog.go
+	}
 	c.reply(67, nil)
 	expect("long after the last refusal", 134)
 	c.reply(134, nil)

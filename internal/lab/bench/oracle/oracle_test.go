@@ -97,6 +97,10 @@ func TestEachWrongAnswerIsCaught(t *testing.T) {
 			s.read(s.first, 11, 10)
 		}},
 		{"a value was never sent", NeverWritten, func(s *script) { s.read(Op{Stamp: 5000}, 11, 10) }},
+		{"a bit flips in a value that has been seen", Damaged, func(s *script) {
+			s.read(s.first, 10, 10)
+			s.readAltered(func(a *Answer) { a.Value[98] ^= 1 })
+		}},
 		{"a bit flips", Damaged, func(s *script) { s.readAltered(func(a *Answer) { a.Value[98] ^= 1 }) }},
 		{"a value is cut short", Damaged, func(s *script) { s.readAltered(func(a *Answer) { a.Value = a.Value[:64] }) }},
 		{"a value is another key's", Damaged, func(s *script) { s.read(Op{Key: 1, Stamp: s.first.Stamp}, 10, 10) }},
