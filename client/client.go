@@ -24,7 +24,9 @@ package client
 // detour.go goes through a follower to a leader that is out of reach.
 // spare.go keeps connections ready for that. layout.go follows moves of hash slots.
 // everywhere.go calls every group, and lanes.go makes many calls at once.
-// pipeline.go and flight.go make calls with no goroutine, and process.go has what all clients share.
+// spacing.go says when a connection sends, and throttle.go and backlog.go which calls go first.
+// flight.go makes calls with no goroutine: those of pipeline.go, and the steps of lookup.go and reserve.go.
+// process.go has what all clients share.
 // position.go finds lost writes, and loss.go reports them.
 
 import (

@@ -148,12 +148,14 @@ and for [each series of runs](runs).
 - [whole-carrier](whole-carrier.md): The whole carrier, with witnesses
 
 ## The Go client
+- [client-backlog](client-backlog.md): Old calls take only a leader's spare time
 - [client-backoff](client-backoff.md): How the Go client backs off
 - [client-batches](client-batches.md): One packet each way for each round
 - [client-delay](client-delay.md): The delay that the Go client adds
 - [client-failover](client-failover.md): How the Go client finds a new leader
 - [client-hooks](client-hooks.md): Hooks in the Go client
 - [client-integers](client-integers.md): Fences and versions stay plain integers
+- [client-on-one-thread](client-on-one-thread.md): A client whose calls stay on one thread
 - [client-pipelines](client-pipelines.md): A cheaper Go client, and calls with no goroutine
 - [client-queue](client-queue.md): How many calls the Go client lets queue
 - [client-test-fleet](client-test-fleet.md): A fleet for an application's tests
