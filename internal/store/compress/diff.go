@@ -17,11 +17,15 @@ import (
 
 const (
 	word = 8
+	// A change that keeps its length is first expected to end within longestField bytes.
+	longestField = 80
 	// After a change, the two values are expected to agree again within nearby bytes of the same place.
 	nearby = 12
 	// Now and then a longer stretch is looked for within distant bytes, in case a large part has come or gone.
 	distant, distantWord = 1 << 10, 16
 )
+
+var le = binary.LittleEndian
 
 // AppendDiff appends a diff that makes value from old. It knows no format, and follows fields that change their length.
 // It gives up once the diff is longer than limit, so it spends little on values that have nothing in common.
@@ -50,8 +54,15 @@ type matcher struct {
 // find returns where the values next agree, from at in the new one, and about place in the old. If they do not, it returns both ends.
 func (m *matcher) find(at, place, giveUp int) (next, from int) {
 	old, value := m.old, m.value
-	for probes, next := 1, at+min(at, word/2); next+word <= len(value) && next <= giveUp; probes++ {
-		from := findNear(old, place+next-at, binary.LittleEndian.Uint64(value[next:]))
+	start := min(at, word/2) // a change has about so many bytes at the least
+	// Most fields keep their length.
+	for i, end := start, min(len(value)-at, len(old)-place, longestField); i+word <= end; i += word {
+		if le.Uint64(value[at+i:]) == le.Uint64(old[place+i:]) {
+			return m.backUp(at, at+i, place+i)
+		}
+	}
+	for probes, next := 1, at+start; next+word <= len(value) && next <= giveUp; probes++ {
+		from := findNear(old, place+next-at, le.Uint64(value[next:]))
 		if from < 0 && probes%8 == 0 && m.searches > 0 && next+distantWord <= len(value) {
 			m.searches--
 			first := min(max(place-distant, 0), len(old))
@@ -69,36 +80,49 @@ func (m *matcher) find(at, place, giveUp int) (next, from int) {
 
 // backUp moves the start of an agreement as far back as it goes.
 func (m *matcher) backUp(at, next, from int) (int, int) {
-	for next > at && from > 0 && m.value[next-1] == m.old[from-1] {
-		next, from = next-1, from-1
+	for next > at && min(next, from) >= word {
+		x := le.Uint64(m.value[next-word:]) ^ le.Uint64(m.old[from-word:])
+		n := min(bits.LeadingZeros64(x)/8, next-at)
+		next, from = next-n, from-n
+		if x != 0 {
+			break
+		}
 	}
 	return next, from
 }
 
 // findNear returns the nearest place at which old has some bytes, or -1.
 func findNear(old []byte, place int, wanted uint64) int {
-	has := func(i int) bool { return i >= 0 && i+word <= len(old) && binary.LittleEndian.Uint64(old[i:]) == wanted }
-	if has(place) {
-		return place
+	first := max(place-nearby, 0)
+	if first+2*nearby+word > len(old) {
+		for i := first; i+word <= len(old); i++ {
+			if le.Uint64(old[i:]) == wanted {
+				return i
+			}
+		}
+		return -1
 	}
-	for d := 1; d <= nearby; d++ {
-		if has(place + d) {
-			return place + d
-		} else if has(place - d) {
-			return place - d
+	around := (*[2*nearby + word]byte)(old[first:])
+	for d := 0; d <= nearby; d++ {
+		if le.Uint64(around[nearby+d:]) == wanted {
+			return first + nearby + d
+		} else if le.Uint64(around[nearby-d:]) == wanted {
+			return first + nearby - d
 		}
 	}
 	return -1
 }
 
 func commonPrefix(a, b []byte) (n int) {
-	end := min(len(a), len(b))
-	for ; n+word <= end; n += word {
-		if x := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); x != 0 {
-			return n + bits.TrailingZeros64(x)/8
+	for ; n+2*word <= min(len(a), len(b)); n += 2 * word {
+		p, q := (*[2 * word]byte)(a[n:]), (*[2 * word]byte)(b[n:])
+		low, high := le.Uint64(p[:])^le.Uint64(q[:]), le.Uint64(p[word:])^le.Uint64(q[word:])
+		if low|high != 0 {
+			same := bits.TrailingZeros64(low)
+			return n + (same+same/64*bits.TrailingZeros64(high))/8
 		}
 	}
-	for n < end && a[n] == b[n] {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
 		n++
 	}
 	return n
@@ -107,28 +131,42 @@ func commonPrefix(a, b []byte) (n int) {
 func zigzag(n int) uint64   { return uint64(n<<1) ^ uint64(int64(n)>>63) }
 func unzigzag(u uint64) int { return int(u>>1) ^ -int(u&1) }
 
+// A step is one of a diff's.
+type step struct {
+	fresh      []byte
+	move, same int
+}
+
+// cut reads the next step. Nearly all have three numbers of one byte each.
+func (s *step) cut(diff []byte) (rest []byte, ok bool) {
+	if n := int(diff[0]) + 1; n+2 <= len(diff) && (diff[0]|diff[n]|diff[n+1]) < 0x80 {
+		s.fresh, s.move, s.same = diff[1:n], unzigzag(uint64(diff[n])), int(diff[n+1])
+		return diff[n+2:], true
+	}
+	f := binfmt.NewReader(diff)
+	s.fresh, s.move, s.same = f.Bytes(), unzigzag(uint64(f.Int(4*MaxText))), f.Int(MaxText)
+	return f.Rest(), !f.Failed()
+}
+
 // SizeAfter returns the length of the value that a diff makes, unless the diff is malformed or that is over MaxText.
 func SizeAfter(diff []byte) (size int, ok bool) {
-	f := binfmt.NewReader(diff)
-	for f.More() && size <= MaxText {
-		size += len(f.Bytes())
-		f.Int(4 * MaxText)
-		size += f.Int(MaxText)
+	var s step
+	for ok = true; ok && len(diff) > 0 && size <= MaxText; size += len(s.fresh) + s.same {
+		diff, ok = s.cut(diff)
 	}
-	return size, f.Complete() && size <= MaxText
+	return size, ok && size <= MaxText
 }
 
 // AppendPatched appends the value that a diff makes. The diff must have passed SizeAfter. It fails if the diff reaches outside old.
 func AppendPatched(buf, old, diff []byte) (_ []byte, ok bool) {
-	for f, place := binfmt.NewReader(diff), 0; f.More(); {
-		fresh := f.Bytes()
-		place += len(fresh) + unzigzag(f.Number())
-		same := int(f.Number())
-		if place < 0 || place+same > len(old) {
+	var s step
+	for place := 0; len(diff) > 0; place += s.same {
+		diff, _ = s.cut(diff)
+		place += len(s.fresh) + s.move
+		if place < 0 || place+s.same > len(old) {
 			return buf, false
 		}
-		buf = append(append(buf, fresh...), old[place:place+same]...)
-		place += same
+		buf = append(append(buf, s.fresh...), old[place:place+s.same]...)
 	}
 	return buf, true
 }
