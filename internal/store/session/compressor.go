@@ -77,10 +77,12 @@ func (c *Compressor) makeOutline(s *Store, writes []byte, p *Proposal) (bases Ba
 		for len(ops) < lookahead && d.More() {
 			ops = d.appendDecoded(ops)
 		}
+		var chains []chain
 		if mayDiff {
-			s.prefetch(ops)
+			chains = s.prefetchSessions(ops)
 		}
 		for i := range ops {
+			prefetchAhead(chains, i)
 			op, start := &ops[i].op, len(c.outline)
 			if version, ok := c.makeDiff(s, op, p, mayDiff); ok {
 				bases, op.Value = binfmt.AppendNumbers(binfmt.AppendBytes(bases, op.Key), version), c.diff
@@ -95,6 +97,7 @@ func (c *Compressor) makeOutline(s *Store, writes []byte, p *Proposal) (bases Ba
 			c.track(op, p.Round)
 			ops[i].reset()
 		}
+		clear(chains)
 	}
 	if p.Audience == nil {
 		c.spans = append(c.spans, compress.Span{To: len(c.outline)})

@@ -116,8 +116,9 @@ func (s *Store) expand(x *expander, writes []byte) (_ []byte, isVoid bool) {
 			isDiffed[len(ops)] = d.cutDiffMark()
 			ops = d.appendDecoded(ops)
 		}
-		s.prefetch(ops)
+		chains := s.prefetchSessions(ops)
 		for i := range ops {
+			prefetchAhead(chains, i)
 			if !isDiffed[i] {
 				x.writes = append(x.writes, ops[i].encoded...)
 			} else if !s.undiff(x, &ops[i].op) {
@@ -125,11 +126,31 @@ func (s *Store) expand(x *expander, writes []byte) (_ []byte, isVoid bool) {
 			}
 			ops[i].reset()
 		}
+		clear(chains)
 	}
 	if isVoid {
 		return nil, true
 	}
 	return x.writes, false
+}
+
+// prefetchSessions is the part of prefetch that diffs need.
+func (s *Store) prefetchSessions(ops []decodedOp) []chain {
+	chains := s.chains[:len(ops)]
+	for i := range ops {
+		chains[i] = s.sessions.chainOf(ops[i].op.Key)
+	}
+	follow(chains)
+	for i := range chains[:min(recordsAhead, len(ops))] {
+		chains[i].prefetchRecord()
+	}
+	return chains
+}
+
+func prefetchAhead(chains []chain, i int) {
+	if i+recordsAhead < len(chains) {
+		chains[i+recordsAhead].prefetchRecord()
+	}
 }
 
 func (s *Store) undiff(x *expander, op *Op) (ok bool) {
