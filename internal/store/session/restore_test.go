@@ -27,7 +27,7 @@ func expectStatus(t *testing.T, s *Store, op *Op, want Status) Result {
 	t.Helper()
 	res := do(s, *op)
 	if res.Status != want {
-		t.Fatalf("an op of kind %d on %q has status %d, not %d", op.Kind, op.Key, res.Status, want)
+		t.Fatalf("[status] an op of kind %d on %q has status %d, not %d", op.Kind, op.Key, res.Status, want)
 	}
 	return res
 }
