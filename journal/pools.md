@@ -48,6 +48,8 @@ The usual sweeper asks about each reservation, and so waits until a quarter are 
 The lists are hints, and the revocation still decides. Listing 15.8 million took the store 140 ms, in pages of 8,192. Sweeps are 4 s apart, or ten times what the
 lists took, up to 20 s. A pool's leader keeps a connection to each group whose sessions have its values, so a fleet with a pool in every group has one for each pair of groups.
 
+On two real groups, with a pool of a million that was full, 100 values were free 16 s after their sessions' deletion, and then 50,000 after 5 s. No larger pool was run on a fleet.
+
 A taker has ten seconds, where a writer of other aliases has two. A revocation refuses all older tokens of its hash slot, and all of a pool's
 have one hash slot. So the usual sweeper passes over pools, or it would spoil every value that was taken ahead.
 
