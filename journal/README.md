@@ -138,6 +138,7 @@ and for [each series of runs](runs).
 - [near-witnesses](near-witnesses.md): The near witness
 - [peak](peak.md): The last milliseconds at the peak
 - [peers](peers.md): Peers on equal terms, and the rows of the benchmark
+- [porters](porters.md): A busy leader's clients are served by threads that own them
 - [raft-codec](raft-codec.md): Raft's messages, coded by hand
 - [round-costs](round-costs.md): What a round costs
 - [round-interval](round-interval.md): Rounds that follow the load, and what a witness adds to them

@@ -1,6 +1,8 @@
 # A busy loop has helpers move its bytes
 <!-- topic: speed -->
 
+[Porters](porters.md) have since replaced all of this but the sending to followers.
+
 ## The problem
 With 200 clients, a read or a write on a socket carries only a command or two, and costs more than they do. One group fell behind at 120,000 commands a second.
 The [loop](event-loop.md) did all the reading itself, and waited while two goroutines shared its writes.

@@ -20,6 +20,7 @@ import (
 func TestMain(m *testing.M) {
 	// Drills mostly wait, so a small machine can run more of them than it has cores.
 	_ = flag.Set("test.parallel", strconv.Itoa(2*runtime.GOMAXPROCS(0)))
+	rigtest.Restless()
 	os.Exit(m.Run())
 }
 

@@ -13,6 +13,21 @@ var clientMutants = []mutant{
 	{"a command that overtook one of its hash slot succeeds", "serve/frontend.TestNoCommandSucceedsThatWasWithTheVoterAsItsHashSlotCameBack", []edit{
 		{"serve/frontend/burst.go", "if b.overtook(a, res) {", "if false {"},
 	}},
+	{"a porter's write overtakes one that the voter has refused", "serve/frontend.TestTheVoterWithdrawsWhatFollowsARefusalBeforeThePorterHearsOfIt", []edit{
+		{"serve/frontend/exchange.go", "b.request.WithdrawLater()", ""},
+	}},
+	{"a porter's write is served in a later era", "serve/frontend.TestANewEraServesNothingThatAPorterHasReadForTheOld", []edit{
+		{"serve/frontend/service.go", "c.line.unordered.Cut()", ""},
+	}},
+	{"a porter serves a user that has been removed", "serve/frontend.TestAPorterThatHasNotWokenSinceARevocationTakesNoCommand", []edit{
+		{"serve/frontend/conn.go", "c.service.catchUp()", ""},
+	}},
+	{"a connection escapes its revocation by moving", "serve/frontend.TestARevocationFindsAConnectionThatIsBetweenThreads", []edit{
+		{"serve/frontend/porter.go", "if users != to.users {", "if users == nil {"},
+	}},
+	{"results are shown without their receipt", "serve/frontend.TestNoReplyIsMadeBeforeItsReceipt", []edit{
+		{"serve/frontend/exchange.go", "if b.refusal == nil {", "if true {"},
+	}},
 	{"anyone may relay", "serve/frontend.TestOnlyASeatedVoterRelaysAndOnlyForAClient", []edit{
 		{"serve/frontend/relay.go", "!s.cfg.Relays.IsSeated(proof, c.tlsState())", `proof == ""`},
 	}},

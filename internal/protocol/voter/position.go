@@ -10,7 +10,7 @@ import (
 )
 
 // Position returns the last entry that this process has applied, or zero if it is in
-// no era. Within [Client.Answer] of a write, that is the entry which holds the write.
+// no era. Within [Client.Done] of a write, that is the entry which holds the write.
 func (v *Voter) Position() history.Position {
 	if m := v.member(); m != nil {
 		p := m.History().Position()

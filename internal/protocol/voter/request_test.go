@@ -8,30 +8,28 @@ import (
 	"example.com/muster/internal/tuning/timers"
 )
 
-// withdrawer withdraws another request when its own is refused.
-type withdrawer struct {
-	next    *Request
-	refusal *Refusal
-}
+// withdrawer withdraws the rest of its line when its own request is refused.
+type withdrawer struct{ refusal *Refusal }
 
 func (w *withdrawer) Answer(*session.Result) {}
 
-func (w *withdrawer) Done(_ *Request, refusal *Refusal) {
-	if w.refusal = refusal; w.next != nil {
-		w.next.Withdrawn = true
-	}
+func (w *withdrawer) Done(r *Request, refusal *Refusal) {
+	w.refusal = refusal
+	r.WithdrawLater()
 }
 
 func TestWithdrawnRequestsLeaveTheQueue(t *testing.T) {
 	var q queue
 	var requests [3]Request
-	clients := [3]withdrawer{{next: &requests[2]}}
+	var clients [3]withdrawer
+	var lines [2]Line
 	for i := range requests {
 		requests[i].Client = &clients[i]
 		requests[i].Add(&session.Op{Kind: session.Set})
+		lines[i%2].Join(&requests[i])
 		q.push(&requests[i])
 	}
-	requests[0].Withdrawn = true
+	requests[0].lost = true
 	q.refuse((&leader{node: &node{Replica: replica.New(0)}}).refusal)
 	if clients[0].refusal == nil || clients[1].refusal != nil || clients[2].refusal == nil {
 		t.Errorf("the refusals are %+v", clients)

@@ -46,7 +46,7 @@ func (c *Conn) info(call *resp.Call) {
 		section("Fleet", "muster_fleet:"+s.cfg.Fleet)
 	}
 	if c.user.May(users.Observe) || c.user.May(users.Read) && !c.user.Limited() { // these count what others do
-		section("Clients", fmt.Sprint("connected_clients:", len(s.conns)))
+		section("Clients", fmt.Sprint("connected_clients:", s.Len()))
 		section("Memory", fmt.Sprint("used_memory:", s.cfg.Backend.StoreBytes()), fmt.Sprint("maxmemory:", s.maxBytes()))
 	}
 	section("Persistence", "loading:0")

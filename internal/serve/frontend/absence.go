@@ -39,13 +39,7 @@ func (a *absence) ends(logTime, now time.Duration) bool {
 
 // endAfterAbsence closes every connection, once it has its replies, if the voter has been away.
 func (s *Service) endAfterAbsence() {
-	if !s.absence.ends(s.cfg.Backend.Sessions().Now(), s.cfg.Backend.Now()) {
-		return
-	}
-	for c := range s.conns {
-		for _, b := range c.bursts {
-			b.request.Withdrawn = true
-		}
-		c.Ended()
+	if s.absence.ends(s.cfg.Backend.Sessions().Now(), s.cfg.Backend.Now()) {
+		s.endAll()
 	}
 }

@@ -19,7 +19,7 @@ func (c *ownClock) Now() time.Duration { return c.now }
 func (c *ownClock) pass(s *Service, own, log time.Duration) {
 	c.now += own
 	c.store.Advance(c.store.Now() + log)
-	s.EndTurn(c.now, time.Hour)
+	s.endTurns(c.now, time.Hour)
 }
 
 func serviceWithOwnClock() (*Service, *ownClock) {

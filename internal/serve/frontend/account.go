@@ -14,7 +14,7 @@ import (
 type resource int
 
 const (
-	loopTime    resource = iota // nanoseconds of the loop's thread, in the current half of a turn
+	loopTime    resource = iota // nanoseconds of one thread, in the current half of a turn
 	inFlight                    // the weight of the commands that the voter has
 	memory                      // bytes of unread replies, unfinished commands, transactions and watches
 	connections                 // that have logged in
@@ -25,12 +25,15 @@ const (
 // usage is an amount of each resource.
 type usage [resources]int
 
-// An account is what all of one user's connections have in common.
+// An account is what all of one user's connections have in common. Each thread has its own for that user.
 type account struct {
-	conns   list.List // of *Conn, in the order in which they joined
-	used    usage     // the sum of theirs
-	holding holding   // of the store
+	tally // the sum of theirs
 	queue
+	// home is the one on the voter's thread. Only that has the rest, which is under the voter's lock.
+	home    *account
+	conns   list.List // of *Conn, in the order in which they joined
+	holding holding   // of the store
+	name    string
 }
 
 // charges are a connection's part of an account.
@@ -46,35 +49,55 @@ const nobody = ""
 // accountOf returns a user's account. Accounts are kept for good: they are small, and only an operator makes users.
 func (s *Service) accountOf(name string) *account {
 	if s.accounts[name] == nil {
-		s.accounts[name] = new(account)
+		a := &account{name: name}
+		a.home, a.ledger = a, new(ledger)
+		if s.isPorter() {
+			a.home = s.visit().accountOf(name)
+			a.ledger = a.home.ledger
+		}
+		s.accounts[name] = a
 	}
 	return s.accounts[name]
 }
 
 // use adds to what c is charged. The amount may be negative.
 func (c *Conn) use(r resource, amount int) {
+	if amount == 0 {
+		return
+	}
+	s, a := c.service, c.account
+	if r >= connections { // these change seldom, and their limits are exact
+		s, a = s.visit(), a.home
+	}
 	c.used[r] += amount
-	c.account.used[r] += amount
-	c.service.used[r] += amount
+	s.add(r, amount)
+	a.add(r, amount)
+	if !a.listed && r != loopTime {
+		a.listed, s.unpublished = true, append(s.unpublished, &a.tally)
+	}
 }
 
 func (c *Conn) setUse(r resource, amount int) { c.use(r, amount-c.used[r]) }
 
 // join moves c, with all that it uses, to an account.
 func (c *Conn) join(a *account) {
-	if old := c.account; old != nil {
-		old.conns.Remove(c.member)
-		for r, amount := range c.used {
-			old.used[r] -= amount
-			a.used[r] += amount
-		}
+	c.service.visit()
+	used := c.used
+	for r, amount := range used {
+		c.use(resource(r), -amount)
 	}
-	c.account, c.member = a, a.conns.PushBack(c)
+	if c.account != nil {
+		c.account.home.conns.Remove(c.member)
+	}
+	c.account, c.line.account, c.member = a, a.home, a.home.conns.PushBack(c)
+	for r, amount := range used {
+		c.use(resource(r), amount)
+	}
 }
 
-// greediest returns the account that uses the most of a resource. If a is among several that do, it returns a.
+// greediest returns the home account that has the most connections or splices. If a is among several that do, it returns a.
 func (s *Service) greediest(r resource, a *account) *account {
-	for _, other := range s.accounts {
+	for _, other := range s.visit().accounts {
 		if other.used[r] > a.used[r] {
 			a = other
 		}

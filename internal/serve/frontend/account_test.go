@@ -28,7 +28,7 @@ func countClosed(wires []*wire) (n int) {
 // checkAccounts checks that each total is the sum of its parts. No request may be waiting.
 func (f *tenancy) checkAccounts() {
 	f.Helper()
-	f.service.EndTurn(0, 0)
+	f.service.endTurns(0, 0)
 	var all usage
 	for name, a := range f.service.accounts {
 		var sum usage
@@ -58,9 +58,9 @@ func TestMemoryIsTakenBackFromTheUserWhoHoldsMost(t *testing.T) {
 	for _, w := range idle {
 		w.send(frame("ECHO", megabyte)[:8<<10])
 	}
-	if smf.closed || countClosed(idle) == 0 || f.service.used[memory] > f.service.cfg.MaxBuffered {
+	if smf.closed || countClosed(idle) == 0 || f.service.total(memory) > f.service.cfg.MaxBuffered {
 		t.Errorf("closed is %v, with %d idle ones closed and %d bytes held",
-			smf.closed, countClosed(idle), f.service.used[memory])
+			smf.closed, countClosed(idle), f.service.total(memory))
 	}
 	f.checkAccounts()
 }
@@ -107,10 +107,10 @@ func TestConnectionsThatDoNotLogInCostAFullVotersUsersNothing(t *testing.T) {
 	for range 2 * maxBeyondLimit {
 		dial(f.service)
 	}
-	if wake := f.service.EndTurn(0, time.Hour); wake != loginGrace || f.service.Len() != 10+maxBeyondLimit {
+	if wake := f.service.endTurns(0, time.Hour); wake != loginGrace || f.service.Len() != 10+maxBeyondLimit {
 		t.Errorf("%d are open until %v", f.service.Len(), wake)
 	}
-	if f.service.EndTurn(loginGrace, time.Hour); f.service.Len() != 10 || countClosed(known) > 0 {
+	if f.service.endTurns(loginGrace, time.Hour); f.service.Len() != 10 || countClosed(known) > 0 {
 		t.Errorf("%d are open, and %d known ones closed", f.service.Len(), countClosed(known))
 	}
 }
@@ -120,18 +120,18 @@ func TestThousandsOfConnectionsGetOneUsersShareOfATurn(t *testing.T) {
 	s, smf, crowd := f.service, f.logIn("smf"), f.crowd("watcher", 3000)
 	clock := &ticking{clocked{backend: f.backend}}
 	s.cfg.Backend = clock
-	s.EndTurn(0, 0)
+	s.endTurns(0, 0)
 	for _, w := range crowd {
 		w.arrive(frame("COMMAND", "COUNT"))
 	}
 	smf.arrive(frame("SET", "a:1", "v"))
-	s.ResumeWaiting()
+	s.resumeAll()
 	if clock.now > time.Duration(calmTimeBudget) || f.backend.ops() != 1 {
 		t.Errorf("the turn took %v, and read %d of another user's writes", clock.now, f.backend.ops())
 	}
-	for s.EndTurn(0, time.Hour) == 0 {
+	for s.endTurns(0, time.Hour) == 0 {
 		began := clock.now
-		s.ResumeWaiting()
+		s.resumeAll()
 		if clock.now-began > time.Duration(timeBudget) {
 			t.Fatalf("a later turn took %v", clock.now-began)
 		}
@@ -147,7 +147,7 @@ func TestHundredsOfLightClientsAreReadInOneTurn(t *testing.T) {
 	f := newTenancy(t, true)
 	crowd := f.crowd("smf", 200)
 	f.service.cfg.Backend = &ticking{clocked{backend: f.backend}}
-	f.service.EndTurn(0, 0)
+	f.service.endTurns(0, 0)
 	for i, w := range crowd {
 		w.arrive(frame("GET", "a:1"))
 		if w.paused {
@@ -157,6 +157,7 @@ func TestHundredsOfLightClientsAreReadInOneTurn(t *testing.T) {
 }
 
 func TestACommandLongerThanATurnDelaysOnlyItsOwnUser(t *testing.T) {
+	useMode(t, atHome)
 	f := newTenancy(t, true)
 	slow, sibling, other := f.logIn("reader"), f.logIn("reader"), f.logIn("smf")
 	slow.conn.spend(time.Second)

@@ -13,7 +13,7 @@ func (c *Conn) weighAnchor(cmd *command, call *resp.Call, hashSlot int) {
 	if !op.Kind.Anchored() || op.Fence == session.AnyAnchor || call.Failure != "" {
 		return
 	}
-	hints, applied := s.cfg.Routes().Keyspace, s.cfg.Backend.Sessions().Ownership()
+	hints, applied := s.cfg.Routes().Keyspace, s.ownership()
 
 	// Every unmoved group has the same digest, so only the hash slot says whose anchor this is.
 	if op.Fence == keyspace.Unmoved && !hints.WasFirstGiven(s.cfg.Group, hashSlot) {

@@ -134,6 +134,7 @@ func TestEveryKindOfReadKeepsItsConsumerActiveForAMinute(t *testing.T) {
 }
 
 func TestAnAcknowledgementDoesNotWaitForItsAnchorsMove(t *testing.T) {
+	useMode(t, atHome)
 	v := newAnchoredVoter(t)
 	v.expect("+OK", strings.Fields("EXPIRED.SUBSCRIBE b billing"))
 	v.perform(session.MoveOp(session.Freeze, v.moveOf("b", v.routes.Keyspace)))

@@ -24,9 +24,9 @@ var megabyte = strings.Repeat("v", session.MaxValue)
 
 func checkIdle(t interface{ Errorf(string, ...any) }, c *Conn) {
 	s := c.service
-	if len(c.bursts) != 0 || c.held != 0 || c.used[inFlight] != 0 || s.used[inFlight] != 0 || len(s.growth.byKey) != 0 || s.growth.total != 0 {
+	if len(c.bursts) != 0 || c.held != 0 || c.used[inFlight] != 0 || s.total(inFlight) != 0 || s.growth.total.Load() != 0 {
 		t.Errorf("an idle connection holds %d bursts, %d bytes of replies, a weight of %d of the %d in all, and growth %v",
-			len(c.bursts), c.held, c.used[inFlight], s.used[inFlight], s.growth)
+			len(c.bursts), c.held, c.used[inFlight], s.total(inFlight), s.growth.total.Load())
 	}
 }
 
@@ -190,8 +190,8 @@ func TestClientThatHoldsMostIsDropped(t *testing.T) {
 	for range maxBuffered/maxUnread + 1 {
 		w := dial(s)
 		w.send(bytes.Repeat(frame("GET", "k"), 40))
-		if w.serve(b); s.used[memory] > maxBuffered {
-			t.Fatalf("%d bytes are buffered", s.used[memory])
+		if w.serve(b); s.total(memory) > maxBuffered {
+			t.Fatalf("%d bytes are buffered", s.total(memory))
 		}
 	}
 	if stats := s.Stats(); stats.Evictions == 0 || modest.aborted {
@@ -249,8 +249,8 @@ func TestVanishedClientLeavesNothingBehind(t *testing.T) {
 	w.conn.Closed(nil)
 	w.serve(b)
 	checkIdle(t, w.conn)
-	if len(w.out) != 0 || s.used[memory] != 0 || s.Stats().Connections != 0 {
-		t.Errorf("output %q, %d bytes buffered, %+v", w.out, s.used[memory], s.Stats())
+	if len(w.out) != 0 || s.total(memory) != 0 || s.Stats().Connections != 0 {
+		t.Errorf("output %q, %d bytes buffered, %+v", w.out, s.total(memory), s.Stats())
 	}
 }
 
@@ -297,6 +297,7 @@ func benchmarkSteadyLoad(b *testing.B, name string) {
 }
 
 func TestNothingIsAllocatedPerCommand(t *testing.T) {
+	useMode(t, atHome)
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	for _, user := range []string{users.Default, "smf"} {

@@ -33,16 +33,16 @@ func (s *Service) findFeedWait(consumer []byte, flags session.Flags) *feedWait {
 
 // noteConsumer acts on the result of a consumer's command. It returns the result to reply with.
 func (c *Conn) noteConsumer(cmd *command, res *session.Result) *session.Result {
-	s := c.service
 	notifies := cmd.Traits&resp.Notifies != 0
 	if cmd.Kind == session.Subscription && !notifies || len(res.Key) == 0 {
 		return res
 	}
+	s := c.service.visit()
 	flags, notice := session.Flags(0), resp.ReadNow
 	if cmd.Traits&resp.Selective != 0 {
 		flags, notice = session.Selective, resp.ReadEventsNow
 	} else if resp.NeedsRenewal(res) {
-		s.keepActive(res.Key)
+		c.service.keepActive(res.Key)
 	}
 	if res.Status != session.OK {
 		return res
@@ -58,23 +58,26 @@ func (c *Conn) noteConsumer(cmd *command, res *session.Result) *session.Result {
 		w = &feedWait{consumer: slices.Clone(res.Key), flags: flags, notice: notice}
 		s.feedWaits = append(s.feedWaits, w)
 	}
+	c.service.ringHome()
 	return &session.Result{N: w.Wait(c).Milliseconds()}
 }
 
 // mayWaitAtOnce reports whether EXPIRED.NOTIFY may be answered from what a leader has applied. The answer promises
 // nothing, and rounds for it would keep an idle group from slowing its heartbeat. But it may overtake no acknowledgement.
-func (c *Conn) mayWaitAtOnce() bool { return c.service.cfg.Backend.Leads() && len(c.bursts) == 0 }
+func (c *Conn) mayWaitAtOnce() bool {
+	return len(c.bursts) == 0 && c.service.visit().cfg.Backend.Leads()
+}
 
 // wakeConsumers sends the notices that are due. It returns when the next turn is needed, which is no later than wake.
 func (s *Service) wakeConsumers(now, wake time.Duration) time.Duration {
 	s.feedWaits = slices.DeleteFunc(s.feedWaits, func(w *feedWait) bool {
 		cursor, end, subscribed := s.cfg.Backend.Sessions().Unacknowledged(w.consumer, w.flags)
 		if !subscribed || !s.cfg.Backend.Leads() {
-			notify(w.Waiting(), resp.AskAgain, w.consumer)
+			s.notify(w.Waiting(), resp.AskAgain, w.consumer)
 			return true
 		}
 		woken, due := w.Wake(now, cursor, end)
-		notify(woken, w.notice, w.consumer)
+		s.notify(woken, w.notice, w.consumer)
 		wake = min(wake, due)
 		return w.Idle()
 	})
@@ -82,12 +85,14 @@ func (s *Service) wakeConsumers(now, wake time.Duration) time.Duration {
 }
 
 // notify must be called between turns, when each wire holds only whole replies.
-func notify(conns []*Conn, notice string, consumer []byte) {
+func (s *Service) notify(conns []*Conn, notice string, consumer []byte) {
 	for _, c := range conns {
-		if !c.ending {
-			c.wire.Reserve(replyRoom)
-			c.encoder(c.wire.Output()).Notice(notice, consumer)
-		}
+		s.tell(c, func() {
+			if !c.ending {
+				c.wire.Reserve(replyRoom)
+				c.encoder(c.wire.Output()).Notice(notice, consumer)
+			}
+		})
 	}
 }
 

@@ -45,6 +45,11 @@ func (c *Conn) judgeID(call *resp.Call) resp.Failure {
 	default:
 		return ""
 	}
+	if s.glance() != nil { // no write is refused by a view's date
+		s.visit()
+		s.dating.now = 0
+		return c.judgeID(call)
+	}
 	switch store := s.cfg.Backend.Sessions(); {
 	case !store.DatesIDs():
 		s.tolerate(c.user.Name)
@@ -75,11 +80,11 @@ func (s *Service) guardIDs(t *transaction, guard *session.Op) resp.Failure {
 			writes++
 		}
 	}
-	switch store := s.cfg.Backend.Sessions(); {
+	switch {
 	case writes < 2:
-	case store.Level() >= session.GuardedIDsLevel:
+	case s.hasLevel(session.GuardedIDsLevel):
 		*guard = withIDs
-	case store.AnyIsTooLate(&withIDs):
+	case s.cfg.Backend.Sessions().AnyIsTooLate(&withIDs):
 		return tooLate
 	}
 	return ""
@@ -87,13 +92,13 @@ func (s *Service) guardIDs(t *transaction, guard *session.Op) resp.Failure {
 
 func (s *Service) presentBirth() writeid.Birth {
 	if s.dating.now == 0 {
-		s.dating.now = writeid.BirthAt(s.cfg.Wall())
+		s.dating.now = writeid.BirthAt(s.date())
 	}
 	return s.dating.now
 }
 
 func (s *Service) tolerate(user string) {
-	d := &s.dating
+	d := &s.visit().dating
 	if !s.cfg.Backend.Leads() { // its store may be empty, and the leader will count the write
 		return
 	}

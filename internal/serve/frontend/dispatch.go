@@ -124,6 +124,6 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	}
 	a.heavy = heavy
 	b.add(a, call, !heavy && (c.mayPerform(&call.Op) || c.repairHasRoom(&call.Op)))
-	c.guess(&call.Op)
+	b.guess(&call.Op)
 	return forwarded
 }

@@ -3,7 +3,7 @@
 // the parsing and encoding.
 //
 // A connection is a state machine from bytes to bytes, with no goroutine or socket
-// of its own, and everything runs on the voter's goroutine. The commands that arrive
+// of its own. It runs on the voter's goroutine, or in a busy leader on a porter's (porter.go). The commands that arrive
 // together form a burst, which is one request to the voter. A reply that needs no
 // voter, such as a redirect or an error, waits inside the burst, so that replies
 // keep the order of their commands. Nothing is allocated for an ordinary command
@@ -18,7 +18,8 @@
 //	share.go        makes it wait (queue.go) if its connection or its user has used its share of the voter
 //	shed.go         refuses it instead, if the client prefers that under overload (overload.go), lowest priority first (terms.go)
 //	room.go         decides whether the store has room for it
-//	burst.go        gives it to the voter, with those that arrived beside it
+//	burst.go        joins it to those that arrived beside it
+//	exchange.go     gives those to the voter, and takes their results back
 //	relay.go        gives it to the leader instead, if it is a read that a follower cannot redirect
 //	pending.go      turns the results into a reply
 //	moving.go       holds its reply back if its hash slot is between groups

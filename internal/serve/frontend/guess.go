@@ -1,22 +1,41 @@
 package frontend
 
-import "example.com/muster/internal/store/session"
+import (
+	"bytes"
+
+	"example.com/muster/internal/store/session"
+)
 
 // A look-up by alias takes two steps, and each waits for a round. After CLIENT GUESSES, a leader that
 // reads ALIAS.GET says at once what it expects to answer. The guess may be stale, so it proves nothing.
 // But the client can send its second step meanwhile, and that step checks.
 
-// guess sends [+GUESS, alias, key] ahead of the replies that are still awaited. The wire holds only whole replies now.
-func (c *Conn) guess(op *session.Op) {
-	backend := c.service.cfg.Backend
-	if op.Kind != session.Resolve || !c.guesses || !backend.Leads() {
+// guess notes an alias whose key the client wants guessed.
+func (b *burst) guess(op *session.Op) {
+	if op.Kind == session.Resolve && b.conn.guesses {
+		b.guessed = append(b.guessed, bytes.Clone(op.Key))
+	}
+}
+
+// sendGuesses sends [+GUESS, alias, key] ahead of the replies that are still awaited. It runs as the voter is given the burst.
+func (s *Service) sendGuesses(b *burst) {
+	c, backend := b.conn, s.home.cfg.Backend
+	if !backend.Leads() {
 		return
 	}
-	if key := backend.Sessions().ReservedFor(op.Key); key != nil && c.user.Reaches(key) {
-		c.wire.Reserve(replyRoom)
-		e := c.encoder(c.wire.Output())
-		e.Raw([]byte("*3\r\n+GUESS\r\n"))
-		e.Bulk(op.Key)
-		e.Bulk(key)
+	for _, alias := range b.guessed {
+		key := bytes.Clone(backend.Sessions().ReservedFor(alias))
+		if key == nil {
+			continue
+		}
+		s.tell(c, func() {
+			if c.user.Reaches(key) {
+				c.wire.Reserve(replyRoom)
+				e := c.encoder(c.wire.Output())
+				e.Raw([]byte("*3\r\n+GUESS\r\n"))
+				e.Bulk(alias)
+				e.Bulk(key)
+			}
+		})
 	}
 }

@@ -21,6 +21,7 @@ type backend struct {
 	waiting []*voter.Request
 	follows bool
 	routes  *routes.Map
+	service *Service
 }
 
 func (b *backend) Submit(r *voter.Request)  { b.waiting = append(b.waiting, r) }
@@ -50,6 +51,7 @@ func (b *backend) finish(i int, refusal *voter.Refusal) {
 		b.store.Run(&r.Batch, r.Client.Answer)
 	}
 	r.Client.Done(r, refusal)
+	b.service.publishView()
 }
 
 // newService serves group 0 of so many.
@@ -62,7 +64,8 @@ func newService(groups int, cfg Config) (*Service, *backend) {
 	}
 	b := &backend{store: session.New(), routes: routes.NewMap(all)}
 	cfg.Backend, cfg.Addr, cfg.Routes = b, all[0].LeaderAddr(), func() *routes.Map { return b.routes }
-	return NewService(cfg), b
+	b.service = NewService(cfg)
+	return b.service, b
 }
 
 // wire stands in for a socket whose client reads only when told to.
@@ -77,6 +80,9 @@ type wire struct {
 }
 
 func dial(s *Service) *wire {
+	if testMode != atHome {
+		addPorters(s)
+	}
 	w := new(wire)
 	w.conn = s.Accept(w)
 	return w
@@ -107,15 +113,15 @@ func (w *wire) Reserve(n int) {
 
 // send begins a turn of the loop, in which the connection is offered data after what it left.
 func (w *wire) send(data []byte) {
-	w.conn.service.EndTurn(0, 0)
+	w.conn.service.endTurns(0, 0)
 	w.arrive(data)
-	w.conn.service.ResumeWaiting()
+	w.conn.service.resumeAll()
 }
 
 // arrive brings data in the current turn.
 func (w *wire) arrive(data []byte) {
 	if w.in = append(w.in, data...); len(w.in) > 0 && !w.paused && !w.closed {
-		w.conn.Readable()
+		w.onThread(w.conn.Readable)
 	}
 }
 
@@ -129,7 +135,7 @@ func (w *wire) read() []byte {
 	out := w.out
 	w.out = nil
 	w.conn.Drained()
-	w.conn.service.EndTurn(0, 0)
+	w.conn.service.endTurns(0, 0)
 	return out
 }
 

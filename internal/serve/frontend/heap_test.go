@@ -39,8 +39,8 @@ func TestRandomClientsAreChargedForWhatTheHeapHolds(t *testing.T) {
 				}
 				w.in, wires = nil, append(wires, w)
 			}
-			if held := liveHeap() - before; held > s.used[memory]+4<<20 {
-				t.Errorf("the clients hold %d KiB, and are charged for %d", held>>10, s.used[memory]>>10)
+			if held := liveHeap() - before; held > s.total(memory)+4<<20 {
+				t.Errorf("the clients hold %d KiB, and are charged for %d", held>>10, s.total(memory)>>10)
 			}
 			runtime.KeepAlive([]any{wires, first, commands})
 		})

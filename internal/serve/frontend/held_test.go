@@ -13,8 +13,8 @@ func TestRepliesThatWaitInATransactionAreCharged(t *testing.T) {
 		w.send(input)
 		w.send(nil)
 	}
-	if held := len(b.waiting) * len(megabyte); held > s.used[memory] || held > 2*maxUnread {
-		t.Errorf("%d transactions wait with a reply of 1 MiB each, and %d bytes are charged", len(b.waiting), s.used[memory])
+	if held := len(b.waiting) * len(megabyte); held > s.total(memory) || held > 2*maxUnread {
+		t.Errorf("%d transactions wait with a reply of 1 MiB each, and %d bytes are charged", len(b.waiting), s.total(memory))
 	}
 }
 
@@ -70,14 +70,14 @@ func TestACrowdsTLSBuffersCostAnotherUserNothingAndAreRefunded(t *testing.T) {
 				dial(f.service).conn.HeldByTLS(handshake+record, false)
 			}
 		}
-		if lost := countClosed(append(honest, newcomer)); lost > 0 || f.service.used[memory] > f.service.cfg.MaxBuffered {
-			t.Errorf("%d honest connections were closed, and %d bytes are held", lost, f.service.used[memory])
+		if lost := countClosed(append(honest, newcomer)); lost > 0 || f.service.total(memory) > f.service.cfg.MaxBuffered {
+			t.Errorf("%d honest connections were closed, and %d bytes are held", lost, f.service.total(memory))
 		}
 		f.checkAccounts()
-		for c := range f.service.conns {
+		for c := range f.service.all {
 			c.abort()
 		}
-		if left := f.service.used[memory]; left != 0 {
+		if left := f.service.total(memory); left != 0 {
 			t.Errorf("%d bytes are charged with no connection open", left)
 		}
 	}

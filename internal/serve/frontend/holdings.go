@@ -34,8 +34,9 @@ func (c *Conn) storeLimit(used int64) int64 {
 }
 
 func (c *Conn) holdsMost() bool {
-	s, h := c.service, &c.account.holding
-	if s.clock < h.until {
+	s, h := c.service.visit(), &c.account.home.holding
+	now := c.service.clock
+	if now < h.until {
 		return h.most
 	}
 	lead := 0
@@ -47,7 +48,7 @@ func (c *Conn) holdsMost() bool {
 			lead += bytes
 		}
 	}
-	*h = holding{most: lead > 0, until: s.clock + sampleEvery}
+	*h = holding{most: lead > 0, until: now + sampleEvery}
 	return h.most
 }
 

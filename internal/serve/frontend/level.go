@@ -18,14 +18,14 @@ const (
 // judgeLevel returns the refusal of a write that needs feature level 7, if the group is below it. The voter would
 // instead refuse all that came with it, or raise the level and so close the way back from an upgrade.
 func (s *Service) judgeLevel(call *resp.Call) resp.Failure {
-	switch level := s.cfg.Backend.Sessions().Level(); {
-	case level < session.AfterLevel && call.After != nil:
+	switch {
+	case call.After != nil && !s.hasLevel(session.AfterLevel):
 		return resp.AfterTooEarly
-	case level < session.IfOwnerLevel && call.Op.HasIfOwner():
+	case call.Op.HasIfOwner() && !s.hasLevel(session.IfOwnerLevel):
 		return ifOwnerTooEarly
-	case level < session.PoolsLevel && (call.Op.Kind == session.CreatePool || call.Op.Kind == session.TakeFromPool):
+	case (call.Op.Kind == session.CreatePool || call.Op.Kind == session.TakeFromPool) && !s.hasLevel(session.PoolsLevel):
 		return poolsTooEarly
-	case level < session.CountersLevel && call.Op.HasCounters():
+	case call.Op.HasCounters() && !s.hasLevel(session.CountersLevel):
 		return countersTooEarly
 	}
 	return ""

@@ -95,10 +95,19 @@ func (c *Conn) logInAtOnce() {
 // latestUsers rereads the users, so that a new one can log in at once. But connections
 // are closed only between turns, and so never in the middle of their own command.
 func (s *Service) latestUsers() *users.Table {
-	if latest := s.cfg.Users(); latest != s.users {
+	if home, latest := s.visit(), s.cfg.Users(); latest != home.users {
+		home.users, home.usersChanged = latest, true
+		s.ringHome()
+	}
+	s.adoptUsers()
+	return s.users
+}
+
+// adoptUsers gives a porter the home's users, which are never older than its own.
+func (s *Service) adoptUsers() {
+	if latest := s.visit().users; latest != s.users {
 		s.users, s.usersChanged = latest, true
 	}
-	return s.users
 }
 
 // logInAs calls refuse if there is no room for another of the user's connections.
@@ -130,7 +139,10 @@ func (c *Conn) acl(call *resp.Call) {
 
 // UseTicketKeys sets the secrets of alias tokens, which all of a fleet's voters share. The first issues
 // them, and any verifies them. Call it before the first client is accepted.
-func (s *Service) UseTicketKeys(keys ...[]byte) { s.codec.UseTicketKeys(keys...) }
+func (s *Service) UseTicketKeys(keys ...[]byte) {
+	s.codec.UseTicketKeys(keys...)
+	s.announce(&credentials{ticketKeys: keys})
+}
 
 // RereadUsers makes the latest users apply to the connections that are open.
 func (s *Service) RereadUsers() {
@@ -142,19 +154,27 @@ func (s *Service) RereadUsers() {
 // password is gone. What the voter has already been given runs its course.
 func (s *Service) applyUsers() {
 	s.usersChanged = false
-	for c := range s.conns {
-		if !c.authenticated() || c.user.Name == users.Default && !s.cfg.NeedPassword {
-			continue
-		}
-		u := s.users.Find(c.user.Name)
-		if u == nil || !u.Accepts(c.password) {
-			s.cfg.Log.Info("closed a connection whose user or password has been removed", "client", c.wire.RemoteAddr(), "user", c.user.Name)
-			c.abort()
-			continue
-		}
-		if !u.SameLimits(c.user) {
-			c.transaction.abort(limitsChanged)
-		}
-		c.become(u)
+	if !s.isPorter() {
+		s.announce(new(*s.credentials))
 	}
+	for c := range s.conns {
+		c.applyUsers()
+	}
+}
+
+func (c *Conn) applyUsers() {
+	s := c.service
+	if !c.authenticated() || c.user.Name == users.Default && !s.cfg.NeedPassword {
+		return
+	}
+	u := s.users.Find(c.user.Name)
+	if u == nil || !u.Accepts(c.password) {
+		s.cfg.Log.Info("closed a connection whose user or password has been removed", "client", c.wire.RemoteAddr(), "user", c.user.Name)
+		c.abort()
+		return
+	}
+	if !u.SameLimits(c.user) {
+		c.transaction.abort(limitsChanged)
+	}
+	c.become(u)
 }

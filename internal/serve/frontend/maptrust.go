@@ -84,14 +84,14 @@ func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
 }
 
 func (s *Service) sendsClientsAway() bool {
-	t := &s.mapTrust
+	t := &s.visit().mapTrust
 	return t.cutOff && (t.withOldLeader || s.cfg.Backend.Now() < t.awayUntil)
 }
 
 // redirectIfCutOff is for phpredis, which gives no name, and leaves a voter that answers only for a redirect. Any voter across
 // the cut knows the successor. With no other group to ask, the silent voters are more likely to be down.
 func (c *Conn) redirectIfCutOff(r *voter.Refusal) *voter.Refusal {
-	s, t := c.service, &c.service.mapTrust
+	s, t := c.service, &c.service.visit().mapTrust
 	if r.Kind != voter.Down || !t.hasLed || !s.sendsClientsAway() || c.library.named || c.isGoClient() || len(s.cfg.Routes().Owners()) == 1 {
 		return r
 	}
@@ -137,7 +137,7 @@ func (c *Conn) mapRefusal() resp.Failure {
 	case c.isGoClient():
 	case s.sendsClientsAway():
 		return isCutOff
-	case !s.mapTrust.known:
+	case !s.visit().mapTrust.known:
 		return mapIsUnknown
 	}
 	return ""
@@ -146,17 +146,17 @@ func (c *Conn) mapRefusal() resp.Failure {
 // waitsForMap reports whether a command asks for the map, and must be read again later.
 func (c *Conn) waitsForMap(cmd *command, call *resp.Call) bool {
 	s := c.service
-	if s.mapTrust.known || c.isGoClient() || cmd.Name != "CLUSTER" ||
+	if cmd.Name != "CLUSTER" || c.isGoClient() || s.visit().mapTrust.known ||
 		!slices.ContainsFunc([]string{"SLOTS", "SHARDS", "NODES"}, func(form string) bool { return bytes.EqualFold(call.Args[0], []byte(form)) }) {
 		return false
 	}
 	if c.wait.forMapUntil == 0 {
 		c.wait.forMapUntil = s.cfg.Backend.Now() + maxMapWait
-		s.mapTrust.awaitedUntil = c.wait.forMapUntil
+		s.visit().mapTrust.awaitedUntil = c.wait.forMapUntil
 	}
 	return c.awaitsMap()
 }
 
 func (c *Conn) awaitsMap() bool {
-	return !c.service.mapTrust.known && c.wait.forMapUntil != 0 && c.service.cfg.Backend.Now() < c.wait.forMapUntil
+	return c.wait.forMapUntil != 0 && c.service.cfg.Backend.Now() < c.wait.forMapUntil && !c.service.visit().mapTrust.known
 }

@@ -11,10 +11,10 @@ import (
 
 // passTime ends a turn before and after.
 func passTime(s *Service, b *backend, d time.Duration) {
-	s.EndTurn(b.Now(), 0)
+	s.endTurns(b.Now(), 0)
 	b.store.Advance(b.Now() + d)
-	s.EndTurn(b.Now(), 0)
-	s.ResumeWaiting()
+	s.endTurns(b.Now(), 0)
+	s.resumeAll()
 }
 
 func askForMap(s *Service) *wire {

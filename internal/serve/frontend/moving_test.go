@@ -33,7 +33,7 @@ func expectToWaitForAWrite(t *testing.T, success string, commands ...[]byte) {
 
 		w.send(slices.Concat(frame("SET", key, "bill"), slices.Concat(commands...)))
 		w.serve(b)
-		s.AnswerMoveWaits(b.Now()+maxMoveWait, 0)
+		s.answerWaits(b.Now() + maxMoveWait)
 		w.send(nil)
 		w.serve(b)
 		got := show(w.read())

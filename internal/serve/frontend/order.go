@@ -64,9 +64,12 @@ func (c *Conn) refuseAfter(b *burst) {
 		return
 	}
 	for _, later := range c.bursts[slices.Index(c.bursts, b)+1:] {
-		later.request.Withdrawn = true
+		later.withdrawn = true
 	}
-	c.service.mapTrust.refused = true
+	c.service.visit().mapTrust.refused = true
+	if b.refusal == nil { // or the voter's thread has done so already
+		c.line.ordered.Cut()
+	}
 	if !c.closed {
 		c.service.refused[c] = struct{}{}
 	}
@@ -80,7 +83,7 @@ func (c *Conn) allowReordering() {
 // endRefused closes the connections that this voter could serve but must not, or cannot redirect (maptrust.go).
 // It does not wait for their next command, so that a pool finds them closed.
 func (s *Service) endRefused() {
-	if len(s.refused) == 0 || !s.cfg.Backend.Leads() && !s.mapTrust.cutOff {
+	if len(s.refused) == 0 || !s.visit().mapTrust.cutOff && !s.cfg.Backend.Leads() {
 		return
 	}
 	for c := range s.refused {

@@ -53,15 +53,15 @@ func (c *Conn) tellContinuity(call *resp.Call) {
 	}
 }
 
-// outlivedContinuity reports whether the connection must be closed rather than answered.
-func (c *Conn) outlivedContinuity() bool {
-	return c.positions.wanted && c.positions.continuity != c.service.cfg.Positions.Continuity()
+// outlived reports whether the connection must be closed rather than given answers from a continuity.
+func (c *Conn) outlived(answeredIn voter.Continuity) bool {
+	return c.positions.wanted && c.positions.continuity != answeredIn
 }
 
 // tellPosition begins the reply to a write with its position, unless the client has that
 // already. The two are one reply, so that it cannot get the acknowledgement alone.
-func (c *Conn) tellPosition(e resp.Encoder) {
-	if p := c.service.cfg.Positions.Position(); p != c.positions.told {
+func (c *Conn) tellPosition(e resp.Encoder, p history.Position) {
+	if p != c.positions.told {
 		c.positions.told = p
 		e.Raw([]byte("*3\r\n+POSITION\r\n"))
 		c.service.encodePosition(e, p)
@@ -95,7 +95,7 @@ func (c *Conn) judgePosition(call *resp.Call) {
 	reply.burst.keep(int(unsafe.Sizeof(*reply.burst)))
 	c.positions.awaited++
 	write := voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}
-	s.cfg.Positions.Judge(write, withPosition, func(j voter.Judgement, refusal *voter.Refusal) {
+	answer := func(j voter.Judgement, refusal *voter.Refusal) {
 		switch {
 		case refusal != nil:
 			askToResend(reply.Encoder, hashSlot, refusal)
@@ -110,9 +110,16 @@ func (c *Conn) judgePosition(call *resp.Call) {
 		}
 		c.positions.awaited--
 		reply.finish()
-		if !inCall {
-			c.settle()
+	}
+	s.cfg.Positions.Judge(write, withPosition, func(j voter.Judgement, refusal *voter.Refusal) {
+		if inCall {
+			answer(j, refusal)
+			return
 		}
+		s.home.tell(c, func() {
+			answer(j, refusal)
+			c.settle()
+		})
 	})
 	inCall = false
 }
@@ -128,12 +135,7 @@ func (s *Service) endOldEra() {
 		return
 	}
 	if s.era.Era != 0 {
-		for c := range s.conns {
-			for _, b := range c.bursts {
-				b.request.Withdrawn = true
-			}
-			c.Ended()
-		}
+		s.endAll()
 	}
 	s.era = now
 }

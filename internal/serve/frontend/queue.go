@@ -18,13 +18,12 @@ type queue struct {
 	backlogged bool
 	// During ResumeWaiting, waiting[next:end] have yet to be looked at, and those that were resumed are nil.
 	next, end int
-	// lastException is the turn in which the user last used the exception.
-	lastException uint64
 }
 
 // A wait is a connection's part in its user's queue.
 type wait struct {
 	paused   bool   // it is in the queue
+	since    int64  // a ticket from when it joined that
 	wanted   int    // the weight of the command that it could not yet afford, if any
 	nextTurn uint64 // it is read at most once in each turn
 	warned   bool   // the log has said that this client does not read
@@ -53,7 +52,7 @@ func (c *Conn) read() {
 
 // mayRead reports whether c may go on to its next command, whatever that is.
 func (c *Conn) mayRead() bool {
-	return c.hasTime() && c.watches.awaited == nil && !c.awaitsVerdicts() && !c.awaitsMap() && !c.awaitsWrites() &&
+	return c.hasTime() && !c.service.awaitsMemory() && c.watches.awaited == nil && !c.awaitsVerdicts() && !c.awaitsMap() && !c.awaitsWrites() &&
 		(c.unread() < maxUnread || c.deadlock.found)
 }
 
@@ -63,8 +62,13 @@ func (c *Conn) pause() {
 	if c.wait.paused || c.closed {
 		return
 	}
+	c.wait.paused, c.wait.since = true, c.service.tickets.Add(1)
+	c.enterQueue(len(c.account.waiting))
+}
+
+func (c *Conn) enterQueue(at int) {
 	s, a := c.service, c.account
-	c.wait.paused, a.waiting = true, append(a.waiting, c)
+	a.waiting = slices.Insert(a.waiting, at, c)
 	if !a.backlogged {
 		a.backlogged, s.backlog = true, append(s.backlog, a)
 	}
@@ -72,17 +76,14 @@ func (c *Conn) pause() {
 
 // mayResume reports whether reading a paused connection would get anywhere.
 func (c *Conn) mayResume() bool {
+	c.share()
 	hasRoom := c.wait.wanted == 0 || c.fits(c.wait.wanted) || c.mayHaveException() || c.sheds()
 	return hasRoom && !c.ending && c.wait.nextTurn <= c.service.turn && c.mayRead()
 }
 
-func (c *Conn) mayHaveException() bool {
-	return c.wait.wanted > 0 && c.used[inFlight] == 0 && c.service.exception.used == nil
-}
-
 // othersAwaitRoom reports whether the first in the queue of any user but a waits for room.
 func (s *Service) othersAwaitRoom(a *account) bool {
-	return slices.ContainsFunc(s.backlog, func(other *account) bool {
+	return s.othersClaim(func(other claim) bool { return other.user != a.ledger }) || slices.ContainsFunc(s.backlog, func(other *account) bool {
 		return other != a && other.next < len(other.waiting) && other.waiting[other.next].wait.wanted > 0
 	})
 }
@@ -100,8 +101,11 @@ func (s *Service) unreadInput() (bytes int) {
 // ResumeWaiting reads the paused connections that have room. Call it in each turn
 // of the loop, after the input that has just arrived and before the voter works.
 func (s *Service) ResumeWaiting() {
+	s.collect()
 	s.refundTime()
-	slices.SortStableFunc(s.backlog, func(a, b *account) int { return cmp.Compare(a.lastException, b.lastException) })
+	slices.SortStableFunc(s.backlog, func(a, b *account) int {
+		return cmp.Compare(a.ledger.lastException.Load(), b.ledger.lastException.Load())
+	})
 	for _, a := range s.backlog {
 		a.next, a.end = 0, len(a.waiting)
 	}
@@ -129,18 +133,27 @@ func (q *queue) resumeNext() bool {
 		}
 		q.waiting[q.next] = nil
 		q.next++
-		if c.mayHaveException() {
-			c.service.exception.offered = c
+		s := c.service
+		hasException := c.mayHaveException() && s.takeException()
+		if hasException {
+			s.exception.offered = c
 		}
 		c.read()
-		c.service.exception.offered = nil
+		s.exception.offered = nil
+		if hasException && s.exception.used == nil {
+			s.releaseException()
+		}
 		return true
 	}
 	return false
 }
 
+// roomStep is how often a thread with paused connections looks whether another has made room.
+const roomStep = time.Millisecond
+
 // wakeForWaiting returns now if a paused connection has room, and otherwise wake. It chooses the next turn's budget.
 func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
+	s.publishClaim()
 	for _, a := range s.backlog {
 		if i := slices.IndexFunc(a.waiting, (*Conn).mayResume); i >= 0 {
 			s.load.noteLack(a.waiting[i].wait.wanted)
@@ -148,6 +161,9 @@ func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
 		}
 	}
 	s.timeBudget = calmTimeBudget
+	if len(s.backlog) > 0 && s.isShared() {
+		return min(wake, now+roomStep)
+	}
 	return wake
 }
 

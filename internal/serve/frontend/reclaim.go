@@ -26,42 +26,84 @@ const (
 // limitMemory brings c's charge up to date, and enforces Config.MaxBuffered.
 func (s *Service) limitMemory(c *Conn) {
 	c.recount()
-	if s.used[memory] <= s.cfg.MaxBuffered {
+	c.share()
+	if s.used[memory] <= s.cfg.MaxBuffered || s.reclaiming.Swap(true) {
 		return
 	}
 	// Looking at every connection is costly, so this frees enough that it need not look again soon.
-	holders := map[*account][]*Conn{}
-	for c := range s.conns {
-		c.recount() // its output may have left
-		holders[c.account] = append(holders[c.account], c)
+	holders, first := map[*account][]holder{}, c.account.home
+	s.tour(func(s *Service) {
+		for c := range s.conns {
+			c.recount() // its output may have left
+			idle := c.keptByTLS > 0 && c.keptByTLS == c.used[memory] && len(c.bursts) == 0 && !c.insideRecord
+			holders[c.account.home] = append(holders[c.account.home], holder{c, c.used[memory], idle})
+		}
+		s.publishUse()
+	}, func(s *Service) {
+		victims := chooseVictims(holders, first, s.cfg.MaxBuffered-s.cfg.MaxBuffered/32)
+		s.tour(func(s *Service) {
+			for _, c := range victims {
+				if _, here := s.conns[c]; here {
+					s.evict(c, heldMostMemory)
+				}
+			}
+			s.publishUse()
+		}, func(s *Service) { s.reclaiming.Store(false) })
+	})
+}
+
+// awaitsMemory reports whether no input may be read, since other threads have yet to drop their part.
+func (s *Service) awaitsMemory() bool {
+	return s.used[memory] > s.cfg.MaxBuffered && s.reclaiming.Load()
+}
+
+// A holder is a connection as its thread last counted it. It is idle if all that it holds is room that TLS keeps.
+type holder struct {
+	conn  *Conn
+	bytes int
+	idle  bool
+}
+
+// chooseVictims takes from whichever user holds the most until so much is left. In a tie that is first.
+func chooseVictims(holders map[*account][]holder, first *account, left int) (victims []*Conn) {
+	held, total := map[*account]int{}, 0
+	for a, theirs := range holders {
+		for _, h := range theirs {
+			held[a], total = held[a]+h.bytes, total+h.bytes
+		}
+		holders[a] = inOrderOfEviction(theirs, held[a])
 	}
-	for a, conns := range holders {
-		holders[a] = inOrderOfEviction(conns, a.used[memory])
+	for total > left {
+		a := first
+		for other, bytes := range held {
+			if bytes > held[a] {
+				a = other
+			}
+		}
+		h := holders[a][0]
+		victims, holders[a] = append(victims, h.conn), holders[a][1:]
+		held[a], total = held[a]-h.bytes, total-h.bytes
 	}
-	for s.used[memory] > s.cfg.MaxBuffered-s.cfg.MaxBuffered/32 {
-		a := s.greediest(memory, c.account)
-		s.evict(holders[a][0], heldMostMemory)
-		holders[a] = holders[a][1:]
-	}
+	return victims
 }
 
 // inOrderOfEviction sorts one user's connections, the largest holder first. But if most of the user's
 // total is room that TLS keeps for idle connections, those go first, since only closing them frees it.
-func inOrderOfEviction(conns []*Conn, total int) []*Conn {
-	slices.SortFunc(conns, func(a, b *Conn) int { return cmp.Compare(b.used[memory], a.used[memory]) })
-	var idle, others []*Conn
+func inOrderOfEviction(holders []holder, total int) []holder {
+	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(b.bytes, a.bytes) })
+	var idle, others []holder
 	kept := 0
-	for _, c := range conns {
-		if c.keptByTLS > 0 && c.keptByTLS == c.used[memory] && len(c.bursts) == 0 && !c.insideRecord {
-			idle, kept = append(idle, c), kept+c.keptByTLS
+	for _, h := range holders {
+		if h.idle {
+			idle, kept = append(idle, h), kept+h.bytes
 		} else {
-			others = append(others, c)
+			others = append(others, h)
 		}
 	}
 	if kept > total/2 {
 		return append(idle, others...)
 	}
-	return conns
+	return holders
 }
 
 func (c *Conn) recount() {
@@ -80,17 +122,17 @@ func (c *Conn) recount() {
 func (s *Service) admit(c *Conn) bool {
 	c.join(s.accountOf(c.user.Name))
 	c.setUse(connections, 1)
-	if s.used[connections] <= s.cfg.MaxClients {
+	if s.visit().used[connections] <= s.cfg.MaxClients {
 		return true
 	}
-	a := s.greediest(connections, c.account)
-	if a == c.account {
+	a := s.greediest(connections, c.account.home)
+	if a == c.account.home {
 		c.setUse(connections, 0)
 		c.join(s.accountOf(nobody))
 		c.ending = true
 		return false
 	}
-	s.evict(a.conns.Back().Value.(*Conn), heldMostConnections)
+	s.displace(a.conns.Back().Value.(*Conn), heldMostConnections)
 	return true
 }
 
@@ -98,8 +140,11 @@ func (s *Service) admit(c *Conn) bool {
 // the voter is full and their time is up. It returns when to call it again, which is no later than wake.
 func (s *Service) limitUnauthenticated(now, wake time.Duration) time.Duration {
 	for waiting := &s.accountOf(nobody).conns; waiting.Len() > 0; {
-		oldest, excess := waiting.Front().Value.(*Conn), len(s.conns)-s.cfg.MaxClients
+		oldest, excess := waiting.Front().Value.(*Conn), len(s.all)-s.cfg.MaxClients
+		_, here := s.conns[oldest]
 		switch {
+		case !here: // it has been refused a second login, and is ending
+			waiting.Remove(oldest.member)
 		case waiting.Len() > maxUnauthenticated || excess > maxBeyondLimit:
 			oldest.abort()
 		case excess <= 0:
@@ -126,10 +171,22 @@ const (
 		"mend the network between clients and the leader"
 )
 
+// displace evicts a connection of any thread. It counts no longer, even if that thread has yet to act.
+func (s *Service) displace(c *Conn, why string) {
+	s.visit()
+	for _, r := range []resource{connections, splices} {
+		s.home.used[r] -= c.used[r]
+		c.line.account.used[r] -= c.used[r]
+		c.used[r] = 0
+	}
+	c.line.account.conns.Remove(c.member)
+	s.tell(c, func() { c.service.evict(c, why) })
+}
+
 func (s *Service) evict(c *Conn, why string) {
-	s.evictionWarnings.Do(func() {
+	s.visit().evictionWarnings.Do(func() {
 		s.cfg.Log.Warn(why, "user", c.userName(), "client", c.wire.RemoteAddr(), "name", c.name, "bytes", c.used[memory])
 	})
-	s.stats.Evictions++
+	s.home.stats.Evictions++
 	c.abort()
 }

@@ -76,7 +76,7 @@ func (c *Conn) mustRedirect(hashSlot int) bool {
 
 // mayServe is false for a hash slot that is frozen here. The group refuses its commands, and their replies wait (moving.go).
 func (s *Service) mayServe(hashSlot int) bool {
-	ownership := s.cfg.Backend.Sessions().Ownership()
+	ownership := s.ownership()
 	return !s.isElsewhere(hashSlot) && (ownership == nil || !ownership.IsFrozen(hashSlot))
 }
 
@@ -87,7 +87,7 @@ type placement struct {
 }
 
 func (s *Service) placement() placement {
-	return placement{s.cfg.Routes().Version, s.cfg.Backend.Sessions().Ownership()}
+	return placement{s.cfg.Routes().Version, s.ownership()}
 }
 
 func (c *Conn) isIdle() bool {

@@ -92,7 +92,7 @@ func TestAnArrivalClosesOnlyTheIdleConnectionsThatWereRefusedItsHashSlot(t *test
 		w.pipeline(b, commands)
 		b.store.Advance(b.Now() + pipelinePause)
 		b.hearOfArrival("a")
-		if s.EndTurn(0, 0); w.closed != closes {
+		if s.endTurns(0, 0); w.closed != closes {
 			t.Errorf("after %s, closed is %v", commands, w.closed)
 		}
 		if strings.Contains(commands, "UNORDERED") && w.pipeline(b, "SET a 2") != "+OK" {
@@ -116,7 +116,7 @@ func TestNoCommandSucceedsThatWasWithTheVoterAsItsHashSlotCameBack(t *testing.T)
 			}
 			b.store = session.New()
 			w.serve(b)
-			s.AnswerMoveWaits(b.Now()+maxMoveWait, 0)
+			s.answerWaits(b.Now() + maxMoveWait)
 			if got := show(w.read()); got[0] != "-"+string(isMoving) || !strings.HasPrefix(got[len(got)-1], want) || !w.closed {
 				t.Errorf("[out-of-order] SET b 1, %s gets %q, and closed is %v", later, got, w.closed)
 			}
@@ -130,7 +130,7 @@ func TestAFrozenHashSlotEndsNoConnection(t *testing.T) {
 	b.freeze("b")
 	w.pipeline(b, "SET b 1")
 	w.pipeline(b, "SET b 2, WATCH c, MULTI, SET b 3, EXEC, SET c 1")
-	s.AnswerMoveWaits(b.Now()+maxMoveWait, 0)
+	s.answerWaits(b.Now() + maxMoveWait)
 	moving := "-" + string(isMoving)
 	if got := show(w.read()); !slices.Equal(got, []string{moving, moving, "+OK", "+OK", "+QUEUED", "null-array", "+OK"}) || w.closed {
 		t.Errorf("it gets %q, and closed is %v", got, w.closed)

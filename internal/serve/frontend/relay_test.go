@@ -131,12 +131,12 @@ func TestRelayedReadsAreRedirectedIfTheLeaderChangesOrIsSilent(t *testing.T) {
 	w := dial(p.follower)
 	p.send(w, "READONLY, GET k")
 	p.leaderAddr = "h:2"
-	p.follower.EndTurn(0, 0)
+	p.follower.endTurns(0, 0)
 	p.expect(w, "+OK, -MOVED 7629 h:2")
 
 	w = dial(p.follower)
 	p.send(w, "READONLY, GET k")
-	p.follower.EndTurn(2*relayTimeout, 0)
+	p.follower.endTurns(2*relayTimeout, 0)
 	p.expect(w, "+OK, -MOVED 7629 h:2")
 }
 

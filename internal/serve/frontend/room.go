@@ -42,11 +42,20 @@ func (c *Conn) hasRoom(write *session.Op) bool {
 		return false
 	case kind == session.Update, kind == session.Handover, kind == session.Patch, kind == session.FenceOwner,
 		kind == session.Touch && len(write.Labels) > 0:
-		return used+int64(s.growth.overdraft) < limit+session.Overdraft(limit)
+		return used+c.overdraftInFlight() < limit+session.Overdraft(limit)
 	case s.givesFirstTTL(write): // which leaves room for handovers
 		return used < limit+session.Overdraft(limit)/4*3
 	}
 	return true
+}
+
+// overdraftInFlight counts the burst that is filling too.
+func (c *Conn) overdraftInFlight() int64 {
+	bytes := c.service.growth.overdraft.Load()
+	if c.filling != nil {
+		bytes += int64(c.filling.overdraft)
+	}
+	return bytes
 }
 
 func (s *Service) givesFirstTTL(write *session.Op) bool {
@@ -68,7 +77,7 @@ func (s *Service) repliesAreFull(used, limit int64) bool {
 // mayPerform reports whether the store has room for an op.
 func (c *Conn) mayPerform(op *session.Op) bool {
 	switch {
-	case !op.Kind.Writes() || c.service.cfg.MaxBytes == 0:
+	case !op.Kind.Writes() || c.service.isRoomy():
 		return true
 	case op.Kind == session.Atomic:
 		for _, part := range op.Parts() {

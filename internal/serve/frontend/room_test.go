@@ -129,8 +129,8 @@ func TestPipelinedWritesKeepAFullStoreWithinItsOverdraft(t *testing.T) {
 		if over := b.StoreBytes() - limit - session.Overdraft(limit); over < -limit/16 || over > 2<<10 {
 			t.Errorf("%s leaves the store %d bytes over its bound", write[0], over)
 		}
-		if s.growth.overdraft != 0 {
-			t.Errorf("%d bytes still count as in flight", s.growth.overdraft)
+		if s.growth.overdraft.Load() != 0 {
+			t.Errorf("%d bytes still count as in flight", s.growth.overdraft.Load())
 		}
 	}
 }

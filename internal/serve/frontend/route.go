@@ -15,7 +15,7 @@ func (s *Service) elsewhere(hashSlot int) (group int, isOther bool) {
 	if hashSlot == resp.NoHashSlot {
 		return 0, false
 	}
-	m, applied := s.cfg.Routes(), s.cfg.Backend.Sessions().Ownership()
+	m, applied := s.cfg.Routes(), s.ownership()
 	owner := m.Keyspace.Owner(hashSlot)
 	if applied != nil && applied.Map.Owner(hashSlot) != owner && applied.Map.Epoch(hashSlot) >= m.Keyspace.Epoch(hashSlot) {
 		if applied.IsFrozen(hashSlot) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -139,8 +140,18 @@ type Stats struct {
 	ToleratedIDs map[string]writeid.Tally
 }
 
-// Service holds what the connections of one voter share.
+// Service holds what the connections of one thread share. That is the voter's, unless the Service is a porter (porter.go).
 type Service struct {
+	*common
+	porter         // zero at home
+	loop      Loop // nil until there are porters
+	mailbox   *mailbox
+	collected mail       // the memory of the last that was
+	others    []*Service // the other threads'
+	leaving   []*Conn    // that are to go to a porter
+	// credentials are those that apply here.
+	credentials *credentials
+
 	cfg           Config
 	commands      map[string]*command
 	spellings     map[string]*command // see usualSpellings
@@ -161,6 +172,7 @@ type Service struct {
 	usersChanged bool
 
 	conns   map[*Conn]struct{}
+	all     map[*Conn]struct{} // of every thread
 	lastID  int64
 	refused map[*Conn]struct{} // see order.go
 	absence absence            // see absence.go
@@ -174,7 +186,8 @@ type Service struct {
 
 	// See account.go.
 	accounts         map[string]*account
-	used             usage // the sum of theirs
+	tally            // the sum of theirs
+	unpublished      []*tally
 	evictionWarnings rate.Sometimes
 
 	// See share.go and queue.go.
@@ -185,8 +198,8 @@ type Service struct {
 	reading    bool          // within Conn.read
 	backlog    []*account    // that have a queue
 	exception  exception
+	firstClaim atomic.Pointer[claim]
 	load       load // see overload.go
-	growth     growth
 
 	// Only one command is parsed at a time, so its memory can be shared.
 	words [][]byte
@@ -208,32 +221,39 @@ func NewService(cfg Config) *Service {
 		onlyDefault := users.NewTable(users.List{})
 		cfg.Users = func() *users.Table { return onlyDefault }
 	}
+	if cfg.ExpiryWall == nil {
+		cfg.ExpiryWall = cfg.Wall
+	}
+	s := new(Service)
+	s.init(cfg, &common{home: s}, commandsByName())
+	s.all, s.ledger, s.users = map[*Conn]struct{}{}, new(ledger), cfg.Users()
+	return s
+}
+
+func (s *Service) init(cfg Config, shared *common, commands map[string]*command) {
 	codec := resp.NewCodec()
 	codec.Wall, codec.Alone = cfg.ExpiryWall, cfg.Group == 0 && cfg.Routes().Keyspace.FirstGroups() == 1
-	if codec.Wall == nil {
-		codec.Wall = cfg.Wall
-	}
-	commands := commandsByName()
 	budget := min(inFlightBudget, cfg.MaxBuffered/4*3) // a small voter must have room for the replies
-	return &Service{
+	*s = Service{
+		common: shared, mailbox: new(mailbox), credentials: &credentials{ticketKeys: [][]byte{nil}},
 		load:  load{budget: budget, full: budget},
 		codec: codec, call: codec.NewCall(),
-		cfg: cfg, commands: commands, spellings: usualSpellings(commands), users: cfg.Users(),
+		cfg: cfg, commands: commands, spellings: usualSpellings(commands),
 		conns: map[*Conn]struct{}{}, accounts: map[string]*account{},
 		timeBudget: timeBudget, evictionWarnings: rate.Sometimes{Interval: time.Second},
 		mapTrust:    mapTrust{known: cfg.Routes().OwnersAreThoseThatRun()},
 		uplinks:     uplinks{open: map[uplinkKey]*Uplink{}},
 		leaderWaits: leaderWaits{conns: map[*Conn]bool{}},
-		growth:      growth{byKey: map[uint64]int{}}, refused: map[*Conn]struct{}{}, deadlocked: map[*Conn]struct{}{},
+		refused:     map[*Conn]struct{}{}, deadlocked: map[*Conn]struct{}{},
 	}
 }
 
 // Accept starts serving a client.
 func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
-	c := &Conn{service: s, wire: wire}
+	c := &Conn{service: s, wire: wire, line: &line{service: s}}
 	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
-	s.conns[c] = struct{}{}
+	s.conns[c], s.all[c] = struct{}{}, struct{}{}
 	c.join(s.accountOf(nobody))
 	c.logInAtOnce()
 	s.limitUnauthenticated(c.opened, 0)
@@ -243,33 +263,62 @@ func (s *Service) Accept(wire Wire) *Conn {
 // EndTurn must be called at the end of each turn of the loop, after the voter has worked.
 // It returns when the next turn is needed, which is no later than wake.
 func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
+	s.load.review(now, s.cfg.Backend.Leads(), s.allUnreadInput)
+	s.endOldEra()
+	s.endAfterAbsence()
+	wake = s.endOwnTurn(now, s.reviewMap(now, wake))
+	wake = s.limitUnauthenticated(now, s.wakeConsumers(now, wake))
+	s.publishView()
+	s.handOut()
+	return s.wakeForWaiting(now, wake)
+}
+
+// endOwnTurn is the part of that which every thread does for its own connections.
+func (s *Service) endOwnTurn(now, wake time.Duration) time.Duration {
 	s.turn, s.turnEnded = s.turn+1, now
 	s.refundTime()
-	s.load.review(now, s.cfg.Backend.Leads(), s.unreadInput)
-	s.endOldEra()
 	if s.usersChanged {
 		s.applyUsers()
 	}
 	s.followLeader(now)
 	s.endRefused()
 	s.endRedirected()
-	s.endAfterAbsence()
-	wake = s.payOwedErrors(now, s.reviewMap(now, s.endOutlived(now, wake)))
-	return s.wakeForWaiting(now, s.limitUnauthenticated(now, s.wakeConsumers(now, wake)))
+	wake = s.payOwedErrors(now, s.endOutlived(now, wake))
+	s.publishUse()
+	return wake
+}
+
+// endAll ends every connection once it has its replies, and withdraws all their requests.
+func (s *Service) endAll() {
+	for c := range s.all {
+		c.line.ordered.Cut()
+		c.line.unordered.Cut()
+		s.tell(c, func() {
+			for _, b := range c.bursts {
+				b.withdrawn = true
+			}
+			c.Ended()
+		})
+	}
 }
 
 // Stats returns a copy of the counters.
 func (s *Service) Stats() Stats {
-	if s.shed > 0 {
-		s.codec.Errors["TRYAGAIN"] += s.shed
-		s.shed = 0
-	}
+	s.collect()
+	s.countShed()
 	stats := s.stats
-	stats.Errors, stats.Connections = maps.Clone(s.codec.Errors), len(s.conns)
+	stats.Errors, stats.Connections = maps.Clone(s.codec.Errors), s.Len()
 	stats.Overloaded = s.load.overloaded
 	stats.ToleratedIDs = maps.Clone(s.dating.tolerated)
 	return stats
 }
 
 // Len returns the number of open connections.
-func (s *Service) Len() int { return len(s.conns) }
+func (s *Service) Len() int { return len(s.visit().all) }
+
+func (s *Service) countShed() {
+	if s.shed > 0 {
+		s.codec.Errors["TRYAGAIN"] += s.shed
+		s.shed = 0
+	}
+}

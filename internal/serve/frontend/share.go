@@ -96,28 +96,14 @@ func (c *Conn) fits(weight int) bool {
 	return (!c.service.exception.isUsedBy(c) || c.sheds()) && 5*weight <= c.weightSlack()
 }
 
-// An exception lets one connection send one command that does not fit, as a command that is heavier
-// than any share never would. Users take turns at it, and so do each user's connections. Its weight is
-// charged to nobody, so it cannot shut others out. Instead its connection waits until it is over.
-type exception struct {
-	offered *Conn  // while that is being read
-	used    *burst // until the voter has finished it
-}
-
-func (e *exception) isUsedBy(c *Conn) bool { return e.used != nil && e.used.conn == c }
-
-// affords reports whether c may pass on a command of this weight now.
-func (c *Conn) affords(weight int) bool {
-	return c.fits(weight) || c.service.exception.offered == c && c.used[inFlight] == 0
-}
-
-// charge accounts for a command that is being added to b. It must be affordable.
+// charge accounts for a command that admit has let through, and that is being added to b.
 func (c *Conn) charge(b *burst, weight int) {
-	if s := c.service; c.fits(weight) {
+	if s := c.service; s.exception.granted {
+		s.exception = exception{used: b}
+		c.account.ledger.lastException.Store(s.tickets.Add(1))
+	} else {
 		c.use(inFlight, weight)
 		b.charged += weight
-	} else {
-		s.exception, c.account.lastException = exception{used: b}, s.turn
 	}
 	b.weight += weight
 }
@@ -127,8 +113,8 @@ func (c *Conn) uncharge(b *burst) {
 	s := c.service
 	c.use(inFlight, -b.charged)
 	s.growth.remove(b.grows)
-	s.growth.overdraft -= b.overdraft
+	s.growth.addOverdraft(-b.overdraft)
 	if s.exception.used == b {
-		s.exception.used = nil
+		s.releaseException()
 	}
 }

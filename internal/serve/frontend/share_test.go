@@ -105,11 +105,11 @@ func TestCommandsHeavierThanAnyShareTakeTurns(t *testing.T) {
 		w.in = bytes.Repeat(heavy, 10)
 	}
 	for answered := 0; answered < 3*len(wires); {
-		s.EndTurn(0, 0)
+		s.endTurns(0, 0)
 		for _, w := range wires {
 			w.arrive(nil)
 		}
-		s.ResumeWaiting()
+		s.resumeAll()
 		if len(b.waiting) > 1 {
 			t.Fatalf("%d are in flight at once", len(b.waiting))
 		} else if len(b.waiting) == 1 {
@@ -164,7 +164,7 @@ func TestLargeOrCostlyReadsFillAShare(t *testing.T) {
 		s, _ := newService(1, Config{})
 		w := dial(s)
 		if w.send(bytes.Repeat(frame(words...), 256)); !w.paused {
-			t.Errorf("256 of %s weigh only %d", words[0], s.used[inFlight])
+			t.Errorf("256 of %s weigh only %d", words[0], s.total(inFlight))
 		}
 	}
 }

@@ -36,7 +36,11 @@ func (c *Conn) admit(cmd *command, weight int) outcome {
 		return c.shed(lateRefusal)
 	}
 	c.terms.current = c.priorityOf(cmd)
-	if c.affords(weight) {
+	if c.fits(weight) {
+		return forwarded
+	}
+	if s.exception.offered == c && c.used[inFlight] == 0 {
+		s.exception.granted = true
 		return forwarded
 	}
 	s.load.noteLack(weight)
@@ -45,7 +49,8 @@ func (c *Conn) admit(cmd *command, weight int) outcome {
 		return postponed
 	}
 	deserves := weight > s.load.budget/modestShare || c.terms.current == priority.Emergency
-	if deserves && s.exception.used == nil && !s.othersAwaitRoom(c.account) {
+	s.exception.granted = deserves && !s.othersAwaitRoom(c.account) && s.takeException()
+	if s.exception.granted {
 		return forwarded // as the exception, for which it cannot wait its turn
 	}
 	return c.shed(shedReply)

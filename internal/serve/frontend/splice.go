@@ -48,18 +48,19 @@ func (c *Conn) splice(call *resp.Call) {
 		c.reply().OK()
 		c.wire.Splice(route.LeaderAddr(), spliceLifetime)
 		c.ending = true
-		s.stats.Splices++
+		s.visit().stats.Splices++
 	}
 }
 
 // admitSplice charges a splice to c, unless there are too many and its user has the most. See reclaim.go.
 func (s *Service) admitSplice(c *Conn) bool {
+	home := s.visit()
 	c.setUse(splices, 1)
-	if s.used[splices] <= maxSplices {
+	if home.used[splices] <= maxSplices {
 		return true
 	}
-	a := s.greediest(splices, c.account)
-	if a == c.account {
+	a := s.greediest(splices, c.account.home)
+	if a == c.account.home {
 		c.setUse(splices, 0)
 		return false
 	}
@@ -67,7 +68,7 @@ func (s *Service) admitSplice(c *Conn) bool {
 	for newest.Value.(*Conn).used[splices] == 0 {
 		newest = newest.Prev()
 	}
-	s.evict(newest.Value.(*Conn), heldMostSplices)
+	s.displace(newest.Value.(*Conn), heldMostSplices)
 	return true
 }
 

@@ -46,11 +46,11 @@ func TestASplicedConnectionGetsItsLastRepliesAndCannotLiveLonger(t *testing.T) {
 	w := dial(s)
 	w.ask(b, "CLIENT", "SPLICED")
 	b.store.Advance(splicedLifetime - time.Second)
-	if got := w.ask(b, "CLIENT", "SPLICED"); got != "1000" || s.EndTurn(b.Now(), time.Hour) != splicedLifetime {
+	if got := w.ask(b, "CLIENT", "SPLICED"); got != "1000" || s.endTurns(b.Now(), time.Hour) != splicedLifetime {
 		t.Fatalf("asking again gives %s", got)
 	}
 	w.send(frame("INCR", "n"))
-	s.EndTurn(splicedLifetime, time.Hour)
+	s.endTurns(splicedLifetime, time.Hour)
 	b.finish(0, nil)
 	if got := show(w.out); !slices.Equal(got, []string{"1"}) || !w.closed || w.aborted {
 		t.Errorf("got %v; closed is %v, and aborted %v", got, w.closed, w.aborted)

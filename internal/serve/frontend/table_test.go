@@ -99,6 +99,7 @@ func TestAWriteReservesOnlyAnAliasOfItsOwnHashSlot(t *testing.T) {
 
 // Any voter's credentials give this login, in every group.
 func TestAnotherGroupsVoterCannotStoreAReplyWithOnce(t *testing.T) {
+	useMode(t, atHome)
 	f := newTenancy(t, true)
 	f.table = users.NewTable(users.List{Default: []users.Hash{users.HashOf("default")}},
 		users.BuiltIn("voter", users.Connect|users.CheckAliases, users.HashOf("voter")))

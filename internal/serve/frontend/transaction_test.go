@@ -46,9 +46,9 @@ func TestATransactionsWorkAndMemoryAreBounded(t *testing.T) {
 		got := converse(w, b, inTransaction(slices.Concat(marker, c.queued)...)...)
 		applied := converse(w, b, []string{"EXISTS", "{t}marker"}) == "1"
 		aborted := strings.HasPrefix(got, "-EXECABORT")
-		if applied != c.fits || aborted == c.fits || s.used[memory] != 0 || s.used[inFlight] != 0 {
+		if applied != c.fits || aborted == c.fits || s.total(memory) != 0 || s.total(inFlight) != 0 {
 			t.Errorf("%s: EXEC got %.80s, applied: %v, with %d bytes and %d of weight left over",
-				name, got, applied, s.used[memory], s.used[inFlight])
+				name, got, applied, s.total(memory), s.total(inFlight))
 		}
 	}
 }
@@ -101,11 +101,11 @@ func TestAnUnfinishedTransactionCountsAsBufferedUntilItsConnectionCloses(t *test
 	s, b := newService(1, Config{})
 	w := dial(s)
 	converse(w, b, []string{"MULTI"}, []string{"SET", "k", megabyte})
-	if s.used[memory] < len(megabyte) {
-		t.Errorf("only %d bytes are counted", s.used[memory])
+	if s.total(memory) < len(megabyte) {
+		t.Errorf("only %d bytes are counted", s.total(memory))
 	}
-	if w.conn.Closed(nil); s.used[memory] != 0 || b.store.Len() != 0 {
-		t.Errorf("%d bytes and %d keys are left", s.used[memory], b.store.Len())
+	if w.conn.Closed(nil); s.total(memory) != 0 || b.store.Len() != 0 {
+		t.Errorf("%d bytes and %d keys are left", s.total(memory), b.store.Len())
 	}
 }
 

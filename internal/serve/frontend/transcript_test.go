@@ -91,8 +91,7 @@ func TestTranscripts(t *testing.T) {
 			default:
 				t.Fatalf("unknown directive %q", d.Cmd)
 			}
-			s.AnswerLeaderWaits(b.Now(), 0)
-			s.AnswerMoveWaits(b.Now(), 0)
+			s.answerWaits(b.Now())
 			if len(w.conn.bursts) == 0 && w.conn.held != 0 {
 				t.Errorf("an idle connection holds %d bytes", w.conn.held)
 			}

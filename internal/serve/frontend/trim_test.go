@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 )
 
@@ -13,17 +12,16 @@ import (
 func (b *backend) finishOnReceipt() (copied int) {
 	requests := b.waiting
 	b.waiting = nil
-	kept := make([]session.Results, len(requests))
-	for i, r := range requests {
-		b.store.Run(&r.Batch, func(res *session.Result) { kept[i].Keep(res, r.Client.(voter.Trimmer).Trim) })
-	}
-	for i, r := range requests {
-		for _, res := range kept[i].All {
+	for _, r := range requests {
+		b.store.Run(&r.Batch, r.Client.Answer)
+		for _, res := range r.Client.(*burst).results.All {
 			copied += res.Size()
-			r.Client.Answer(&res)
 		}
+	}
+	for _, r := range requests {
 		r.Client.Done(r, nil)
 	}
+	b.service.publishView()
 	return copied
 }
 
@@ -47,7 +45,7 @@ func TestTrimmedResultsGiveTheSameReplies(t *testing.T) {
 					w.send(nil)
 					copied += b.finishOnReceipt()
 				}
-				if got := show(w.read()); !slices.Equal(got, want) || copied > 2*maxReply || w.conn.copied != 0 {
+				if got := show(w.read()); !slices.Equal(got, want) || copied > 2*maxReply || w.conn.line.copied != 0 {
 					t.Errorf("%s of %d times %s copied %d bytes, and got %.50q in place of %.50q", name, n, key, copied, got, want)
 				}
 			}

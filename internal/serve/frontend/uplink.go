@@ -70,7 +70,7 @@ func (u *Uplink) send(b *burst) {
 
 // followLeader ends the uplinks that lead to a former leader, or are too slow.
 func (s *Service) followLeader(now time.Duration) {
-	if s.cfg.Relays == nil {
+	if s.cfg.Relays == nil || s.isPorter() {
 		return
 	}
 	s.uplinks.leader = s.cfg.Relays.Leader()
@@ -135,7 +135,7 @@ var refusals = [][]byte{[]byte("-MOVED"), []byte("-TRYAGAIN"), []byte("-CLUSTERD
 // pass gives a reply to the oldest command that has none.
 func (u *Uplink) pass(reply []byte) {
 	b := u.bursts[0]
-	if c := b.conn; !c.closed && !b.request.Withdrawn {
+	if c := b.conn; !c.closed && !b.withdrawn {
 		b.sendReady(int(b.pending[b.replied].after))
 		before := len(b.out)
 		c.encoder(b.output(len(reply))).Raw(reply)
@@ -148,7 +148,7 @@ func (u *Uplink) pass(reply []byte) {
 	u.accepted, b.relayedReplies = true, b.relayedReplies+1
 	if b.relayedReplies == len(b.pending) {
 		u.bursts = slices.Delete(u.bursts, 0, 1)
-		b.Done(nil, nil)
+		b.end(nil)
 	}
 }
 
@@ -173,7 +173,7 @@ func (u *Uplink) Closed(error) {
 		s.uplinks.pausedUntil = s.cfg.Backend.Now() + relayPause
 	}
 	for _, b := range u.bursts {
-		b.Done(nil, &voter.Refusal{Kind: voter.Moved, Leader: s.uplinks.leader, Reason: "the leader has not answered this follower"})
+		b.end(&voter.Refusal{Kind: voter.Moved, Leader: s.uplinks.leader, Reason: "the leader has not answered this follower"})
 	}
 	u.bursts = nil
 }

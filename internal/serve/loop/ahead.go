@@ -70,7 +70,7 @@ func (c *Conn) pollAhead() {
 		return
 	}
 	c.ahead.due = true
-	c.loop.later(func() {
+	c.later(func() {
 		c.ahead.due = false
 		if c.wantsInput() {
 			c.readable()

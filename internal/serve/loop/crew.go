@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 )
 
-// Near its peak, over half of a leader's work is moving bytes: receiving, decrypting, encrypting and sending.
-// None of that needs the state that the loop owns, so an overworked loop hands it to a crew of helpers
-// (prefetch.go, loan.go). Any other loop has none, and wakes none. journal/io-threads.md has the measurements.
+// A leader at its peak encrypts and sends each entry to four followers, which takes as long as applying it. That needs none of
+// the state that the loop owns, so an overworked loop hands it to a crew of helpers (loan.go). Any other loop has none, and
+// wakes none. journal/io-threads.md has the measurements.
 
 const (
 	// A system call on a socket costs about as much as this many more bytes in it.
@@ -32,7 +32,7 @@ type crew struct {
 	bell atomic.Uint32
 
 	mu              sync.Mutex
-	first, last     queue // the loop may be waiting for the first
+	queue           queue
 	running, asleep int
 }
 
@@ -66,13 +66,13 @@ func (l *Loop) helpersFor(load int) int {
 }
 
 // add queues a chore for each connection, and has at least so many helpers awake.
-func (w *crew) add(q *queue, do func(*Conn), conns []*Conn, helpers int) {
+func (w *crew) add(do func(*Conn), conns []*Conn, helpers int) {
 	if len(conns) == 0 {
 		return
 	}
 	w.mu.Lock()
 	for _, c := range conns {
-		q.chores = append(q.chores, chore{do, c})
+		w.queue.chores = append(w.queue.chores, chore{do, c})
 	}
 	wake := min(helpers-(w.running-w.asleep), w.asleep)
 	for ; w.running < helpers; w.running++ {
@@ -89,11 +89,7 @@ func (w *crew) help() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for idle := 0; ; {
-		c := w.first.pop()
-		if c.do == nil {
-			c = w.last.pop()
-		}
-		switch {
+		switch c := w.queue.pop(); {
 		case c.do != nil:
 			idle = 0
 			w.mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"io"
-	"math/rand/v2"
 	"net"
 	"runtime"
 	"sync"
@@ -41,51 +40,11 @@ func TestHelpersKeepEveryByteThroughBackPressureAndHalfClose(t *testing.T) {
 	clients.Wait()
 }
 
-// fickle is an echo that often declines to read, and reads ahead meanwhile.
-type fickle struct{ echo }
-
-func (f *fickle) Readable() {
-	if rand.N(2) == 0 {
-		f.conn.Resume()
-		return
-	}
-	f.conn.Pause()
-	f.conn.ReadAhead(true)
-	time.AfterFunc(rand.N(time.Millisecond), func() { f.conn.loop.Post(f.conn.Resume) })
-}
-
-func TestPrefetchedInputKeepsItsPlaceWhenItsHandlerPauses(t *testing.T) {
-	l := helped(t)
-	var clients sync.WaitGroup
-	for i := range 32 {
-		client, e := connectEither(t, l, i%2 == 0)
-		on(l, func() {
-			f := &fickle{*e}
-			e.conn.handler, e.conn.readable = f, f.Readable
-		})
-		want := lines(100_000 + i)
-		clients.Go(func() {
-			for rest := want; len(rest) > 0; time.Sleep(rand.N(100 * time.Microsecond)) {
-				n := min(len(rest), 1+rand.N(2000))
-				client.Write(rest[:n])
-				rest = rest[n:]
-			}
-			client.CloseWrite()
-		})
-		clients.Go(func() {
-			if got, err := io.ReadAll(client); err != nil || !bytes.Equal(got, want) {
-				t.Errorf("client %d read %d of %d bytes, error %v", i, len(got), len(want), err)
-			}
-		})
-	}
-	clients.Wait()
-}
-
 // stallCrew keeps the helpers busy until the function that it returns is called.
 func stallCrew(l *Loop) (release func()) {
 	stalled, released := make(chan struct{}), make(chan struct{})
 	helpers := l.helpersFor(0)
-	l.crew.add(&l.crew.first, func(*Conn) { stalled <- struct{}{}; <-released }, make([]*Conn, helpers), helpers)
+	l.crew.add(func(*Conn) { stalled <- struct{}{}; <-released }, make([]*Conn, helpers), helpers)
 	for range helpers {
 		<-stalled
 	}

@@ -11,7 +11,7 @@ func (l *Loop) flush() {
 	l.endLoans()
 	load := 0
 	for _, c := range l.dirty {
-		if c.mayWrite() {
+		if c.mayLend() {
 			load += callLoad + c.Unsent()
 		}
 	}
@@ -75,6 +75,9 @@ func (c *Conn) afterWrite() {
 	drained, wrote, err := c.Unsent() == 0, c.written.any, c.written.err
 	c.written = writeResult{}
 	failed := err != nil && err != unix.EAGAIN
+	if !failed && !c.closed && c.closing && drained && c.splice == nil {
+		c.notifyClose()
+	}
 	if failed || c.closed || c.closing && drained && c.splice == nil {
 		c.finish(err)
 		return
@@ -84,7 +87,7 @@ func (c *Conn) afterWrite() {
 	}
 	c.limitSpare()
 	if c.paused && wrote && drained {
-		c.loop.later(c.drained)
+		c.later(c.drained)
 	}
 }
 
@@ -108,5 +111,12 @@ func (c *Conn) rewatch() {
 func (c *Conn) drained() {
 	if !c.closed {
 		c.handler.Drained()
+	}
+}
+
+// notifyClose tells a TLS client that nothing has been cut off. If the kernel has no room for that, the client goes without.
+func (c *Conn) notifyClose() {
+	if c.tls != nil && c.tls.CloseWrite() == nil {
+		_ = c.socket.outlet.flush()
 	}
 }

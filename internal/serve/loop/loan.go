@@ -25,25 +25,21 @@ const (
 	repaid
 )
 
-// lend has the crew write the output of those dirty connections that have any.
+func (c *Conn) mayLend() bool { return (c.urgency == Urgent || c.loop.alwaysHelped) && c.mayWrite() }
+
+// lend has the crew write the output of those urgent connections that have any.
 func (l *Loop) lend(helpers int) {
-	for _, urgency := range [...]Urgency{Urgent, Deferrable} {
-		before := len(l.loans)
-		for _, c := range l.dirty {
-			if c.urgency == urgency && c.mayWrite() {
-				c.output, c.loan.output = c.loan.output, c.output
-				c.loan.active = true
-				c.loan.state.Store(lent)
-				c.countLoan()
-				l.loans = append(l.loans, c)
-			}
+	before := len(l.loans)
+	for _, c := range l.dirty {
+		if c.mayLend() {
+			c.output, c.loan.output = c.loan.output, c.output
+			c.loan.active = true
+			c.loan.state.Store(lent)
+			c.countLoan()
+			l.loans = append(l.loans, c)
 		}
-		q := &l.crew.last
-		if urgency == Urgent {
-			q = &l.crew.first
-		}
-		l.crew.add(q, (*Conn).repay, l.loans[before:], helpers)
 	}
+	l.crew.add((*Conn).repay, l.loans[before:], helpers)
 }
 
 func (c *Conn) countLoan() { c.loan.left.Store(int64(c.loan.len()) + c.socket.outlet.bytes.Load()) }

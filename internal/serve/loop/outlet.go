@@ -50,7 +50,7 @@ func (o *outlet) send(p []byte) (int, error) {
 }
 
 func (o *outlet) close() {
-	lockSoon(&o.mu)
+	o.mu.Lock()
 	defer o.mu.Unlock()
 	unix.Close(o.fd)
 	o.open, o.encrypted = false, buffer{}

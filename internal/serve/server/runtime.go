@@ -25,17 +25,34 @@ var limitThreads = sync.OnceFunc(func() {
 	}
 })
 
-// maxHelpers can move the bytes of all the commands that one loop can serve.
-const maxHelpers = 3
+// Two helpers can send the entries, and four porters serve the clients, of all the commands that one loop can apply.
+const maxHelpers, maxPorters = 2, 4
 
-// cores is how many this process may use.
-var cores = runtime.GOMAXPROCS(0)
+// startedWith is the GOMAXPROCS with which this process began.
+var startedWith = runtime.GOMAXPROCS(0)
 
-// addHelperThreads returns how many helpers a busy loop may have. Only a voter that has needed them pays for their threads.
-func addHelperThreads() int {
-	helpers := min(cores/2, maxHelpers)
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + helpers)
-	return helpers
+// addHelperThreads returns how many helpers a busy loop may have.
+func addHelperThreads() int { return addThreads(0, maxHelpers) }
+
+// addPorterThreads returns how many porters a busy leader may have.
+func addPorterThreads() int {
+	if isRestless() {
+		return addThreads(2, 2)
+	}
+	return addThreads(0, maxPorters)
+}
+
+// addThreads gives Go one more thread for every two cores, within bounds, and returns how many those are.
+// Only a voter that has needed them pays for them.
+func addThreads(least, most int) int {
+	before, cores := runtime.GOMAXPROCS(0), startedWith
+	if cores == threads { // as `muster up` sets it, however large the machine
+		runtime.SetDefaultGOMAXPROCS()
+		cores = runtime.GOMAXPROCS(0)
+	}
+	n := max(min(cores/2, most), least)
+	runtime.GOMAXPROCS(before + n)
+	return n
 }
 
 const (

@@ -166,6 +166,9 @@ func (s *Store) RecordBytes(key []byte) int {
 	return 0
 }
 
+// HoldsLarge reports whether RecordBytes may return anything but zero.
+func (s *Store) HoldsLarge() bool { return s.sessions.heldLarge }
+
 // HiddenWork returns the weight of the work that writes have done on this store
 // and that their size in the log does not show: rewriting large records, and
 // editing labels. Replaying the log does that work again.

@@ -123,6 +123,12 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+// Restless, called from TestMain, has leaders pass their clients to other threads and back several times a second, as otherwise
+// only changes of a heavy load would. That is always so under the race detector.
+func Restless() { isRestless = true }
+
+var isRestless bool
+
 // build puts the program beside the test's own, where `go test` will delete it.
 var build = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv(binaryEnv); path != "" {
@@ -135,7 +141,10 @@ var build = sync.OnceValues(func() (string, error) {
 	path := self + ".muster"
 	var flags []string
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		flags = []string{"-race"}
+		flags, isRestless = []string{"-race"}, true
+	}
+	if isRestless {
+		flags = append(flags, "-ldflags=-X example.com/muster/internal/serve/server.restless=yes")
 	}
 	if err := rig.Build(path, flags...); err != nil {
 		return "", err

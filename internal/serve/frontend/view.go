@@ -1,0 +1,113 @@
+package frontend
+
+import (
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A view is what the voter's thread publishes at the end of each turn, and never changes. It is enough to let an ordinary
+// command through to the voter, as the store would have a moment earlier. It answers no command. A write that the
+// view would refuse is judged again by the store itself, and a redirect is only ever a hint.
+type view struct {
+	leads, roomy, holdsLarge bool
+	level                    int
+	ownership                *keyspace.Ownership
+	date                     time.Time // Config.Wall, when the voter's clock showed at
+	at                       time.Duration
+	load                     load
+	credentials              *credentials
+	// spreads says that the porters are to keep their connections.
+	spreads bool
+}
+
+// credentials are replaced whenever the users or the keys of tickets change.
+type credentials struct{ ticketKeys [][]byte }
+
+// publishView also wakes the porters that have something to do.
+func (s *Service) publishView() {
+	if s.loop == nil {
+		return
+	}
+	old, store := s.view.Load(), s.cfg.Backend.Sessions()
+	v := &view{
+		leads: s.cfg.Backend.Leads(), roomy: s.isRoomy(), holdsLarge: store.HoldsLarge(), level: store.Level(), ownership: store.Ownership(),
+		date: s.cfg.Wall(), at: s.cfg.Backend.Now(), load: s.load, credentials: s.credentials,
+	}
+	v.spreads = v.leads && s.spreads
+	s.view.Store(v)
+	if old == nil || old.spreads != v.spreads || old.credentials != v.credentials || old.ownership != v.ownership || s.routes != s.cfg.Routes() {
+		s.owedRings, s.routes = append(s.owedRings[:0], s.porters...), s.cfg.Routes()
+	}
+	for _, p := range s.owedRings {
+		p.loop.Ring(true)
+	}
+	s.owedRings = s.owedRings[:0]
+}
+
+// announce makes new credentials apply to all input that any thread receives from now on.
+func (s *Service) announce(latest *credentials) {
+	s.credentials = latest
+	s.publishView()
+}
+
+// catchUp has a porter adopt the latest view. It must come between receiving input and acting on it.
+func (s *Service) catchUp() {
+	if !s.isPorter() || s.view.Load() == s.seen {
+		return
+	}
+	s.seen = s.view.Load()
+	own := s.load.interval
+	s.load = s.seen.load
+	s.load.interval = own
+	if s.credentials != s.seen.credentials {
+		s.credentials = s.seen.credentials
+		s.codec.UseTicketKeys(s.credentials.ticketKeys...)
+		s.adoptUsers()
+		s.applyUsers()
+	}
+}
+
+// glance returns the view, or nil if this thread is to ask the voter itself. That is so once it is visiting.
+func (s *Service) glance() *view {
+	if s.seen == nil || s.visiting || !s.seen.leads {
+		return nil
+	}
+	return s.seen
+}
+
+func (s *Service) ownership() *keyspace.Ownership {
+	if v := s.glance(); v != nil {
+		return v.ownership
+	}
+	return s.cfg.Backend.Sessions().Ownership()
+}
+
+func (s *Service) hasLevel(level int) bool {
+	v := s.glance()
+	return v != nil && v.level >= level || s.cfg.Backend.Sessions().Level() >= level
+}
+
+// holdsLarge is [session.Store.HoldsLarge].
+func (s *Service) holdsLarge() bool {
+	if v := s.glance(); v != nil {
+		return v.holdsLarge
+	}
+	return s.cfg.Backend.Sessions().HoldsLarge()
+}
+
+func (s *Service) date() time.Time {
+	if v := s.glance(); v != nil {
+		return v.date.Add(s.cfg.Backend.Now() - v.at)
+	}
+	return s.cfg.Wall()
+}
+
+// isRoomy reports whether the store is so far from full that it has room for any write of any user.
+func (s *Service) isRoomy() bool {
+	if v := s.glance(); s.cfg.MaxBytes == 0 || v != nil && v.roomy {
+		return true
+	}
+	limit := s.maxBytes()
+	return s.cfg.Backend.StoreBytes() < limit-limit/reserveShare && (s.cfg.MemoryShort == nil || !s.cfg.MemoryShort())
+}
