@@ -43,7 +43,7 @@ func TestNoReplyIsMadeBeforeItsReceipt(t *testing.T) {
 	r.Client.Done(r, &voter.Refusal{Kind: voter.Unknown, Reason: "no witness"})
 	s.endTurns(0, 0)
 	if got := show(w.read()); len(early) > 0 || len(got) != 2 || !strings.HasPrefix(got[0], "-UNKNOWN") {
-		t.Errorf("got %q before the receipt, and %q when none came", early, got)
+		t.Errorf("[receipt] got %q before the receipt, and %q when none came", early, got)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestTheVoterWithdrawsWhatFollowsARefusalBeforeThePorterHearsOfIt(t *testing
 	b.finish(0, &voter.Refusal{Kind: voter.TryAgain})
 	w.arrive(frame("SET", "k", "3"))
 	if len(b.waiting) != 2 || !b.waiting[0].Withdrawn() || !b.waiting[1].Withdrawn() {
-		t.Error("a write could overtake the one that was refused")
+		t.Error("[order] a write could overtake the one that was refused")
 	}
 	release()
 }
@@ -80,7 +80,7 @@ func TestANewEraServesNothingThatAPorterHasReadForTheOld(t *testing.T) {
 	positions.era++
 	s.EndTurn(0, 0)
 	if w.arrive(frame("SET", "k", "v")); len(b.waiting) != 1 || !b.waiting[0].Withdrawn() {
-		t.Error("the write is not withdrawn")
+		t.Error("[order] the write is not withdrawn")
 	}
 	release()
 }
@@ -93,7 +93,7 @@ func TestAPorterThatHasNotWokenSinceARevocationTakesNoCommand(t *testing.T) {
 	f.setUsers()
 	f.service.RereadUsers()
 	if w.arrive(frame("SET", "a:1", "v")); f.backend.ops() > 0 || !w.aborted {
-		t.Errorf("%d writes were passed on, and aborted is %v", f.backend.ops(), w.aborted)
+		t.Errorf("[revoked] %d writes were passed on, and aborted is %v", f.backend.ops(), w.aborted)
 	}
 	release()
 }
@@ -114,7 +114,7 @@ func TestARevocationFindsAConnectionThatIsBetweenThreads(t *testing.T) {
 		p.loop.Ring(true)
 	}
 	if !w.aborted || f.service.Len() != 0 {
-		t.Errorf("aborted is %v, and %d connections are open", w.aborted, f.service.Len())
+		t.Errorf("[revoked] aborted is %v, and %d connections are open", w.aborted, f.service.Len())
 	}
 }
 
