@@ -17,6 +17,7 @@ type Reader interface {
 type loader struct {
 	*Replica
 	snapshot   *session.Loader
+	expander   session.ChunkExpander
 	err        error // of the snapshot's meta
 	trailBytes int64
 }
@@ -30,12 +31,17 @@ func NewLoader(log *storage.LogInfo, trailBytes int64) storage.Sink {
 
 func (l *loader) Chunk(chunk []byte) error { return cmp.Or(l.err, l.snapshot.Add(chunk)) }
 
+func (l *loader) Expand(chunk []byte) ([]byte, error) { return l.expander.Expand(chunk) }
+
+func (l *loader) Check(record storage.Record) error { return checkStored(record.Entries) }
+
+// Record takes one that has passed Check.
 func (l *loader) Record(record storage.Record) error {
 	if l.Sessions == nil && l.err == nil {
 		l.Sessions, l.err = l.snapshot.Done()
 	}
-	if err := cmp.Or(l.err, checkStored(record.Entries)); err != nil {
-		return err
+	if l.err != nil {
+		return l.err
 	}
 	l.Tail = Overwrite(l.Tail, record.Entries)
 	l.applyTail(record.Commit)
@@ -51,6 +57,9 @@ func Load(disk Reader, log *storage.LogInfo, trailBytes int64) (*Replica, error)
 		sink = NewLoader(log, trailBytes)
 	}
 	err := disk.Read(rest, sink.Chunk, func(record storage.Record) error {
+		if err := sink.Check(record); err != nil {
+			return err
+		}
 		record.Commit = min(record.Commit, log.Commit)
 		return sink.Record(record)
 	})

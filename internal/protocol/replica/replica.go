@@ -143,14 +143,15 @@ func (r *Replica) Empty(restoreID string, isLate func(*roster.Roster, session.Re
 // of the given length. Whoever reads the snapshot closes the view.
 func (r *Replica) Snapshot(segmentReplies uint64, audience session.Audience) (storage.Snapshot, *session.View) {
 	s, view := r.WholeSnapshot(audience)
+	view.Compress(audience, true)
 	s.FirstReplySegment, s.ReplySegments = view.SplitReplies(segmentReplies)
 	return s, view
 }
 
-// WholeSnapshot is Snapshot with no reply segments.
+// WholeSnapshot is Snapshot for a voter that is waiting for it. It has no reply segments, and is compressed in haste.
 func (r *Replica) WholeSnapshot(audience session.Audience) (storage.Snapshot, *session.View) {
 	view := r.Sessions.View()
-	view.Compress(audience, true)
+	view.Compress(audience, false)
 	return storage.Snapshot{At: r.Applied, Meta: binfmt.JSON(meta{&r.Roster, r.TailKey}), Next: view.Next}, view
 }
 

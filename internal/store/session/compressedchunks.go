@@ -65,14 +65,17 @@ func (c *chunkCompressor) sawSession(chunk, encoded []byte) {
 	c.spans = append(c.spans, compress.Span{From: end - len(r.value), To: end, Window: c.audience(r.key)})
 }
 
-// expand returns a chunk's items, which are valid until the next call.
-func (l *Loader) expand(chunk []byte) []byte {
-	if l.err != nil || !isCompressed(chunk) {
-		return chunk
+// A ChunkExpander undoes the compression of chunks. A Loader has its own, and takes them in either form.
+type ChunkExpander struct{ decoder compress.Decoder }
+
+// Expand returns a chunk's items, which are valid until the next call.
+func (x *ChunkExpander) Expand(chunk []byte) ([]byte, error) {
+	if !isCompressed(chunk) {
+		return chunk, nil
 	}
-	items, err := l.decoder.Decode(chunk[1:], compress.MaxText)
+	items, err := x.decoder.Decode(chunk[1:], compress.MaxText)
 	if err != nil {
-		l.err = fmt.Errorf("after item %d of the snapshot: %w", l.items, err)
+		return nil, fmt.Errorf("a chunk of the snapshot: %w", err)
 	}
-	return items
+	return items, nil
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"example.com/muster/internal/store/compress"
 )
 
 // Loader rebuilds a store from the chunks of a View. It checks the structure
@@ -17,7 +15,7 @@ type Loader struct {
 	last  uint64 // the type of the last item
 	err   error
 
-	decoder compress.Decoder
+	expander ChunkExpander
 
 	subscribed int       // how many consumers have been given their subscriptions
 	parcels    []*parcel // in the order of the item that lists them
@@ -32,7 +30,10 @@ func NewLoader() *Loader {
 
 // Add takes the next chunk, and does not keep it. An error is final.
 func (l *Loader) Add(chunk []byte) error {
-	for d := newDecoder(l.expand(chunk)); d.More() && l.err == nil; {
+	if l.err == nil {
+		chunk, l.err = l.expander.Expand(chunk)
+	}
+	for d := newDecoder(chunk); d.More() && l.err == nil; {
 		err := l.item(&d)
 		if d.Failed() {
 			err = errors.New("it is cut short")

@@ -1,11 +1,18 @@
 package storage
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A Sink is given a log as [Dir.Read] would give it. The calls do not overlap, but may be on any goroutine.
 type Sink interface {
 	Chunk([]byte) error
 	Record(Record) error
+	// Expand and Check are called first, so that two cores share the work. They may overlap the calls above.
+	// Chunk is given what Expand returns, which need be valid only until its next call.
+	Expand(chunk []byte) ([]byte, error)
+	Check(Record) error
 }
 
 // A feed gives a Sink the finished files of one log, as a scan verifies them. It gathers one batch while the sink takes the other.
@@ -35,14 +42,23 @@ func newFeed(sink Sink, base EntryID, start func(func()) func()) *feed {
 }
 
 func (f *feed) addChunk(chunk []byte) {
+	if f.sink == nil {
+		return
+	}
 	b := f.gathered
+	chunk, err := f.sink.Expand(chunk)
+	b.err = cmp.Or(b.err, err)
 	b.memory = append(b.memory, chunk...)
 	b.chunks = append(b.chunks, b.memory[len(b.memory)-len(chunk):])
 	f.added(len(chunk))
 }
 
 func (f *feed) addRecord(r *record, bytes int) {
-	f.gathered.records = append(f.gathered.records, f.replay.keep(r))
+	if f.sink == nil {
+		return
+	}
+	b, kept := f.gathered, f.replay.keep(r)
+	b.records, b.err = append(b.records, kept), cmp.Or(b.err, f.sink.Check(kept))
 	f.added(bytes)
 }
 

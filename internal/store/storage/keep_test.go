@@ -230,8 +230,10 @@ type sink struct {
 
 func newSink(f *storage.LogInfo) storage.Sink { return &sink{model: model{hasLog: true, base: f.Base}} }
 
-func (s *sink) Chunk(chunk []byte) error      { s.chunks = append(s.chunks, string(chunk)); return nil }
-func (s *sink) Record(r storage.Record) error { s.model = s.with(r); return nil }
+func (s *sink) Expand(chunk []byte) ([]byte, error) { return chunk, nil }
+func (s *sink) Check(storage.Record) error          { return nil }
+func (s *sink) Chunk(chunk []byte) error            { s.chunks = append(s.chunks, string(chunk)); return nil }
+func (s *sink) Record(r storage.Record) error       { s.model = s.with(r); return nil }
 
 func TestARescanFindsWhatAFreshScanDoes(t *testing.T) {
 	resumed := 0
