@@ -347,3 +347,26 @@ func TestAFileThatIsOnlyInThePageCacheIsNotKept(t *testing.T) {
 	disk.PowerCut("data", rand.New(rand.NewPCG(1, 1)))
 	expect(t, open(disk, "data", 1000), w.saved)
 }
+
+// A choosySink refuses chunks or records before it is given them.
+type choosySink struct {
+	storage.Sink
+	ofChunks, ofRecords error
+}
+
+func (s choosySink) Expand(chunk []byte) ([]byte, error) { return chunk, s.ofChunks }
+func (s choosySink) Check(storage.Record) error          { return s.ofRecords }
+
+func TestASinkIsNotGivenWhatItHasRefused(t *testing.T) {
+	w, refusal := populate(t, open(memfs.New(), "data", 1)), errors.New("malformed")
+	check(t, w.run(slices.Repeat([]func() error{w.append}, 20)...))
+	for _, c := range []choosySink{{}, {ofChunks: refusal}, {ofRecords: refusal}} {
+		log := must(w.dir.Rescan(&storage.ScanCache{NewSink: func(f *storage.LogInfo) storage.Sink {
+			c.Sink = newSink(f)
+			return c
+		}})).Log
+		if accepts := c.ofChunks == nil && c.ofRecords == nil; log.CanResume() != accepts || (len(c.Sink.(*sink).entries) > 0) != accepts {
+			t.Errorf("a sink that answers %v and %v has %d entries, and can be resumed: %v", c.ofChunks, c.ofRecords, len(c.Sink.(*sink).entries), log.CanResume())
+		}
+	}
+}
