@@ -136,6 +136,7 @@ and for [each series of runs](runs).
 - [load-generator](load-generator.md): The load generator
 - [many-clients](many-clients.md): Costs that grow with groups times clients
 - [near-witnesses](near-witnesses.md): The near witness
+- [one-rule-for-rounds](one-rule-for-rounds.md): One rule for rounds, and a shorter receipt
 - [peak](peak.md): The last milliseconds at the peak
 - [peers](peers.md): Peers on equal terms, and the rows of the benchmark
 - [porters](porters.md): A busy leader's clients are served by threads that own them

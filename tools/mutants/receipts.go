@@ -14,6 +14,9 @@ var receiptMutants = []mutant{
 	{"a note that follows a lost one gets a receipt", "TestANoteLeavesOutWhatIsOnItsWayAndGetsNoReceiptIfThatIsLost", []edit{
 		{"store/witness/note.go", "q.after() > known,", "q.after() > known+1,"},
 	}},
+	{"a note for reads repeats a base from before the list", "TestANoteForReadsRepeatsNoBaseFromBeforeTheList", []edit{
+		{notesFile, " && c.baseFrom > max(ns.listedFrom, ns.heldFrom)", ""},
+	}},
 	{"a round's answers need no receipt", everyAnswerWaits, []edit{
 		{answersFile, "case as.cover(o.need):", "case true:"},
 	}},

@@ -93,6 +93,7 @@ func newAdversary(w *World) *adversary {
 	w.Limits.Unapplied = 4 * uint64(w.Limits.Rounds)
 	if t := &w.Timing; r.chance(0.5) {
 		t.Pace, t.Lag, t.Hedge = pick(r, 0, t.Pace, 20*ms), pick(r, 0, t.Lag, 100*ms), pick(r, 0, t.Hedge, 50*ms)
+		t.FixedPace, w.Load.Machine = r.chance(0.5), pick(r, 0, 0.5, 1)
 	}
 	if t := &w.Timing; r.chance(0.7) { // so that the slow timers run out within a run
 		t.Settle, t.Learner, t.Deadlock, t.SilentForRebuild, t.Retention = 2*second, 2*second, 2*second, second, 500*ms

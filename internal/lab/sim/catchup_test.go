@@ -20,7 +20,7 @@ func TestRandomWithTightLimits(t *testing.T) {
 
 func randomWithTightLimits(w *World) {
 	w.Limits.Window, w.Limits.CatchUp, w.Limits.Spare = pick(w.rng, 1, 1000), pick[int64](w.rng, 1, 10_000), pick[int64](w.rng, 0, 500)
-	w.Timing.Pace = 50 * ms // so that the catch-up budget still applies between rounds
+	w.Timing.Pace, w.Timing.FixedPace = 50*ms, true // so that the catch-up budget still applies between rounds
 	Random(w)
 }
 
@@ -85,7 +85,7 @@ func TestASnapshotIsNotGivenUpWhileItAwaitsItsBudget(t *testing.T) {
 func TestRoundsThatBeginTogetherAllAddToTheCatchUpBudget(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.Checkpoint, w.Limits.RoundBytes, w.Limits.CatchUp = 1<<30, 1<<10, 128<<10
-		w.Timing.Pace = 20 * ms // so that there is no idle gap
+		w.Timing.Pace, w.Timing.FixedPace = 20*ms, true // so that there is no idle gap
 		a, _, _, _, e := serving(w)
 		w.Isolate(e)
 		write := session.Op{Kind: session.Set, Key: []byte("large"), Value: w.noise(1 << 10)}

@@ -243,7 +243,7 @@ func TestALeaderThatIsTwiceAsSlowAsAQuickVoterHandsOver(t *testing.T) {
 func TestALeaderThatIsSlowedByItsClientsStays(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := busy(w, 10*second)
-		a.lag, a.usedCPU = 10*ms, 0.5
+		a.lag, a.Load.Own = 10*ms, 0.5
 		w.Throughout(8*second, "it stays", a.leads)
 	})
 }

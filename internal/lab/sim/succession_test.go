@@ -9,8 +9,8 @@ import (
 func TestALeaderThatWaitsForAProcessorLeavesOnlyForAMachineWithRoom(t *testing.T) {
 	onFullMachines := func(w *World) (a, d *Process) {
 		a, b, c, d, e := busy(w, 10*second)
-		a.lag, a.usedCPU = 10*ms, 0.2
-		each([]*Process{a, b, c, d, e}, func(p *Process) { p.busyCPU = 0.9 })
+		a.lag, a.Load.Own = 10*ms, 0.2
+		each([]*Process{a, b, c, d, e}, func(p *Process) { p.Load.Machine = 0.9 })
 		return a, d
 	}
 	variant(t, "all are full", func(w *World) {
@@ -19,7 +19,7 @@ func TestALeaderThatWaitsForAProcessorLeavesOnlyForAMachineWithRoom(t *testing.T
 	})
 	variant(t, "one has room", func(w *World) {
 		_, d := onFullMachines(w)
-		d.busyCPU = 0.1
+		d.Load.Machine = 0.1
 		w.Require("it leaves for that machine", w.Within(8*second, d.leads))
 	})
 }
@@ -29,7 +29,7 @@ func TestABusyLeaderIsBlamedOnlyForItsDisk(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := busy(w, 25*second)
 		for _, p := range []*Process{a, b, c, d, e} {
-			p.lag, p.usedCPU = ms/100, 1
+			p.lag, p.Load.Own = ms/100, 1
 		}
 		a.Dir.Slow(Slowness{Sync: ms})
 		losePackets(w, 0.05, a)

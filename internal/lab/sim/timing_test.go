@@ -12,7 +12,9 @@ import (
 func drawTiming(w *World, absurd float64) timers.Timing {
 	t := timers.Default()
 	for _, field := range reflect.ValueOf(&t).Elem().Fields() {
-		if usual := time.Duration(field.Int()); w.rng.chance(absurd) {
+		if field.Kind() == reflect.Bool {
+			field.SetBool(w.rng.chance(absurd))
+		} else if usual := time.Duration(field.Int()); w.rng.chance(absurd) {
 			field.SetInt(int64(pick(w.rng, 0, 1, usual/100, w.rng.upTo(usual), w.rng.upTo(10*usual), 100*usual, 100*time.Hour)))
 		}
 	}

@@ -61,9 +61,6 @@ func (v *Voter) Witness(now time.Duration, from int, q *witness.Request, done fu
 		c.electedAt = l.electedAt
 	}
 	v.Submit(now, &c.Request)
-	if l := v.leader(); l != nil {
-		l.pacing.AskedBy(from)
-	}
 }
 
 // workOnRelays takes what seated voters have relayed since the last turn.

@@ -1,9 +1,8 @@
 package voter
 
 import (
-	"time"
-
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/pace"
 )
 
 // Prefer changes who should lead, and which witnesses are near enough to be sent notes first. It only decides when.
@@ -11,8 +10,8 @@ func (v *Voter) Prefer(leaders roster.Preference, nearWitnesses []int) {
 	v.cfg.Preference, v.cfg.NearWitnesses = leaders, nearWitnesses
 }
 
-// SetPace changes the time between rounds, and their phase. It only decides when.
-func (v *Voter) SetPace(pace, phase time.Duration) { v.clock.SetPace(pace, phase) }
+// SetLoad tells it how busy its process and its machine are. It only decides when.
+func (v *Voter) SetLoad(load pace.Load) { v.clock.Load = load }
 
 // AllowRounds raises the limit on rounds in flight, for a quorum that is far away. It never lowers it.
 func (v *Voter) AllowRounds(rounds int) {

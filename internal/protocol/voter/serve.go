@@ -17,12 +17,8 @@ func (v *Voter) Submit(now time.Duration, r *Request) {
 	r.misjudged = r.Screened && (m == nil || !m.hasRoster()) && (len(r.Writes()) > 0 || r.HasRecalls())
 	r.beginWait(now)
 	v.queue.push(r)
-	switch l := v.leader(); {
-	case l == nil:
-	case l.rounds.unanswered() > 0:
-		l.pacing.Overlap()
-	default:
-		l.pacing.Arrived(now)
+	if l := v.leader(); l != nil {
+		l.pacing.Arrived()
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/tuning/pace"
 )
 
 // A processorMeter measures how much is in use of the processor time that this process may have.
@@ -24,17 +26,27 @@ type processorTimes struct {
 	// quota is how many processors its cgroup may use, or 0 for any, and used is the time that it has used.
 	quota float64
 	used  time.Duration
+	// own is the time that this process has used.
+	own time.Duration
 }
 
-// busy returns the share since the last call, if Linux tells.
-func (m *processorMeter) busy() (share float64, known bool) {
+// measure returns the load since the last call, and how long ago that was, or zero if Linux does not tell.
+func (m *processorMeter) measure() (load pace.Load, over time.Duration) {
 	var allowed unix.CPUSet
-	if unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, false
+	var own unix.Timespec
+	if unix.SchedGetaffinity(0, &allowed) != nil || unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &own) != nil {
+		return load, 0
 	}
 	before := m.last
 	m.last = readProcessorTimes(os.DirFS("/"), &allowed, time.Now())
-	return m.last.busySince(before)
+	m.last.own = time.Duration(own.Nano())
+	if before.at.IsZero() {
+		return load, 0
+	}
+	over = m.last.at.Sub(before.at)
+	load.Machine, _ = m.last.busySince(before)
+	load.Own = float64(m.last.own-before.own) / float64(over)
+	return load, over
 }
 
 func (t processorTimes) busySince(before processorTimes) (share float64, known bool) {

@@ -32,7 +32,6 @@ func (t timings) clone() timings {
 }
 
 func (s *server) observeRequest(took time.Duration, reads, writes int) {
-	s.interval.observe(took)
 	s.timings.reads.Observe(took.Seconds(), reads)
 	s.timings.writes.Observe(took.Seconds(), writes)
 }

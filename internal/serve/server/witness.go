@@ -80,11 +80,7 @@ func (s *server) ownWitnesses() func() []int {
 }
 
 func (in inputs) Witness(from int, q *witness.Request, done func(witness.Reply)) {
-	began := in.Now()
-	in.voter.Witness(began, from, q, func(reply witness.Reply) {
-		in.interval.observe(in.Now() - began)
-		done(reply)
-	})
+	in.voter.Witness(in.Now(), from, q, done)
 }
 
 func (in inputs) Discover(addrs ...string) { in.voter.Discover(addrs...) }

@@ -5,28 +5,68 @@ import (
 	"time"
 )
 
-func TestOnlyLargeRoundsComeSoonerThanThePace(t *testing.T) {
-	const pace = 4 * time.Millisecond
-	for operations, want := range map[int]time.Duration{0: pace, 8: pace, FullRound - 1: pace, FullRound: 0} {
-		var p Pacer
-		if p.Began(pace, pace, 0); p.Next(operations) != pace+want {
-			t.Errorf("a round of %d comes after %v, want %v", operations, p.Next(operations)-pace, want)
+const ms = time.Millisecond
+
+func TestTheIntervalGrowsWithTheLoadButNotFarBeyondARound(t *testing.T) {
+	for _, c := range []struct {
+		machine    float64
+		took, want time.Duration
+	}{{0, 5 * ms, 0}, {0.5, 5 * ms, 4 * ms}, {0.75, 10 * ms, 12 * ms}, {1, 10 * ms, Longest}, {1, ms, 2 * ms}} {
+		if got := Interval(4*ms, Load{Machine: c.machine}, c.took); got != c.want {
+			t.Errorf("at a load of %v, with rounds of %v, the interval is %v, want %v", c.machine, c.took, got, c.want)
 		}
 	}
 }
 
-func TestPacingEndsOnlyForRequestsThatFollowTheirAnswers(t *testing.T) {
-	const pace = 4 * time.Millisecond
-	for arrival, wantOff := range map[time.Duration]bool{pace / 4: true, pace * 7 / 8: false} {
-		var p Pacer
-		off := false
-		for now := pace; now < 100*pace; now += pace {
-			p.Began(now, pace, 0)
-			off = off || p.Next(1) == now
-			p.Arrived(now + arrival)
+// Rounds cost a share of the machine, which sets their interval in turn.
+func TestTheIntervalSettles(t *testing.T) {
+	for _, cost := range []time.Duration{ms / 10, ms, 3 * ms, 6 * ms} {
+		var load Load
+		var interval, before time.Duration
+		for range 100 {
+			before, interval = interval, max(Interval(4*ms, load, Longest), ms)
+			load = load.Toward(Load{Machine: 0.2 + float64(cost)/float64(interval)}, 250*ms)
 		}
-		if off != wantOff {
-			t.Errorf("with requests %v into each gap, pacing was turned off: %v", arrival, off)
+		if (interval - before).Abs() > interval/100 {
+			t.Errorf("with rounds that cost %v, it still goes from %v to %v", cost, before, interval)
+		}
+	}
+}
+
+func TestExpressRoundsAreEarlyButNoMoreInNumber(t *testing.T) {
+	for _, every := range []int{1, 3} {
+		var p Pacer
+		rounds, early := 0, 0
+		for now := time.Duration(0); now < 400*ms; now += ms {
+			p.Arrived()
+			s := p.State()
+			s.Operations, s.Express = 1, rounds%every == 0
+			if now < s.Next() {
+				continue
+			}
+			if now < s.Due {
+				early++
+			}
+			p.Began(now, s, 4*ms)
+			rounds++
+		}
+		if rounds > 101 || early < 99/every {
+			t.Errorf("with one in %d express, a hundred intervals had %d rounds, of which %d were early", every, rounds, early)
+		}
+	}
+}
+
+func TestOnlyARequestDuringARoundMakesTheNextWait(t *testing.T) {
+	for overlapped, want := range map[bool]time.Duration{false: 0, true: 4 * ms} {
+		var p Pacer
+		p.Began(0, p.State(), 4*ms)
+		if overlapped {
+			p.Arrived()
+		}
+		p.Answered(ms, 0)
+		p.Arrived()
+		if got := p.State().Next(); got != want {
+			t.Errorf("overlapped is %v, and the next round begins at %v", overlapped, got)
 		}
 	}
 }

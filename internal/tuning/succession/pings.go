@@ -28,8 +28,6 @@ type Pinger struct {
 	Slot int
 	// Send sends a ping to a slot's voter.
 	Send func(slot int, p *Ping)
-	// Processors returns how many this process has lately used, and the busy share of all that it may use. It may be nil.
-	Processors func() (used, busy float64)
 
 	until, next time.Duration
 	sent        int
@@ -63,10 +61,7 @@ func (p *Pinger) Work(unfit bool) {
 	p.next = max(p.next, p.Now-p.interval()/2) + p.interval()
 	p.meter.Add(p.Slot, p.Disk.Sync)
 	ping := &Ping{Sent: p.Now, Latencies: p.meter.Usual(p.Now)}
-	if p.Processors != nil {
-		used, busy := p.Processors()
-		p.work, ping.Busy = max(p.work, used), uint8(100*min(max(busy, 0), 1))
-	}
+	p.work, ping.Busy = max(p.work, p.Load.Own), uint8(100*p.Load.Machine)
 	p.sent++
 	if p.sent%pingsPerReport == 0 {
 		ping.HoldUps = p.holdUps.counts

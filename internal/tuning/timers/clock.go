@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/pace"
 )
 
 // A Clock is what all of one process's timers share.
@@ -15,12 +16,12 @@ type Clock struct {
 	// Now is the time of the latest input.
 	Now  time.Duration
 	Disk Disk
+	Load pace.Load
 	// Read tells the time afresh, around a call that blocks.
 	Read   func() time.Duration
 	Random *rand.Rand
 
-	stuckTerms int           // see Commits
-	phase      time.Duration // of rounds
+	stuckTerms int // see Commits
 }
 
 // Block runs a call that waits for the disk, and returns how long it took. It

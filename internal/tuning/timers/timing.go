@@ -35,8 +35,9 @@ type Timing struct {
 	// Avoid is how long leadership is not handed to a voter that has been found slow.
 	Avoid time.Duration
 
-	// Pace is the time between a busy leader's rounds, unless they are large. Zero starts each at once.
-	Pace time.Duration
+	// Pace is the time between rounds on a machine that is half busy. With FixedPace it is that whatever the load.
+	Pace      time.Duration
+	FixedPace bool
 	// Lag is how long the followers that a quorum does not need may be kept waiting for an entry.
 	Lag time.Duration
 	// Hedge is the least time after which a round is sent to those as well.
@@ -101,6 +102,12 @@ func Default() Timing {
 		Progress: s,
 		Greet:    10 * s, Reprobe: 2 * s, NameCheck: 10 * s, PathCheck: s,
 	}
+}
+
+// OfWitness returns the timing for a witness's voter. Its groups set its pace, and all of them wait for it.
+func (t Timing) OfWitness() Timing {
+	t.Pace, t.FixedPace = 0, false
+	return t
 }
 
 // Suspecting returns the timing in which a busy leader is suspected after a given silence. The

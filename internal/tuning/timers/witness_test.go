@@ -3,13 +3,11 @@ package timers
 import (
 	"testing"
 	"time"
-
-	"example.com/muster/internal/tuning/pace"
 )
 
 func TestOnlyALargeFleetSplitsItsNotesBetweenAPair(t *testing.T) {
 	p := Preference{Clock: &Clock{Timing: Default()}}
-	for groups, want := range map[int]int{2: 0, pace.FewGroups: 0, 40: 20} {
+	for groups, want := range map[int]int{2: 0, fewGroups: 0, 40: 20} {
 		toSecond := 0
 		for group := range groups {
 			toSecond += p.First(group, groups)

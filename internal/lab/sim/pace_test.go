@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/muster/internal/store/witness"
+	"example.com/muster/internal/tuning/pace"
+)
+
+func TestANoteForReadsChangesNoRecord(t *testing.T) {
+	scenario(t, func(w *World) {
+		a := atRestWithWitnesses(w, 1)[0]
+		record := func() witness.Record { return w.Witnesses[0].Records()[0] }
+		w.Require("a write is answered", w.Within(50*ms, begin(w, a, create(w, "k"))))
+		noted := record()
+		w.Require("so is a read", w.Within(50*ms, begin(w, a, get("k"))))
+		w.Require("the witness had nothing to store", len(noted.Tail) > 0 && record().Version == noted.Version)
+		keepBusy(w, a, 1200*ms)
+		w.Run(1200 * ms)
+		w.Require("steady reads do not hold the base back for good", record().Base.Index >= noted.End().Index)
+	})
+}
+
+// A record takes its list from a note only with a new base. The leader would count on a list that the record lacks.
+func TestANoteForReadsRepeatsNoBaseFromBeforeTheList(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Load = pace.Load{}
+		a := atRestWithWitnesses(w, 1)[0]
+		w.AddWitnesses(1)
+		lists := map[witness.Position]witness.List{}
+		w.CatchQueries(func(e Exchange) bool {
+			if isRequest(witness.Note)(e) {
+				earlier, seen := lists[e.Base]
+				w.Require("each base has one list", !seen || earlier.Equal(e.List))
+				lists[e.Base] = e.List
+			}
+			return false
+		})
+		appends := w.Catch(isAppend)
+		w.Configured = []int{0, 1}
+		w.Await("the change is proposed", func() bool {
+			return len(appends.Caught) > 0 && w.Roster().Records.Has(w.Witnesses[0].Records()[0].ID) && len(w.Witnesses[1].Records()) > 0
+		})
+		w.Run(20 * ms)
+		begin(w, a, get("k")) // its note has the change in its tail
+		w.Run(20 * ms)
+		a.Pause() // so that one turn applies the change and begins a round
+		appends.Lift()
+		appends.Release(w.processes...)
+		begin(w, a, get("k"))
+		w.Run(20 * ms)
+		a.Resume()
+		w.Await("the list has followed", usesWitnesses(w, 0, 1))
+	})
+}
+
+func TestRoundsFollowTheLoad(t *testing.T) {
+	scenario(t, func(w *World) {
+		a := atRestWithWitnesses(w, 1)[0]
+		a.lag = 2 * ms
+		rounds := func(machine float64) int {
+			a.Load.Machine = machine
+			notes := countNotes(w)
+			keepBusy(w, a, 500*ms)
+			w.Run(500 * ms)
+			return notes[0]
+		}
+		idle, busy := rounds(0), rounds(0.8)
+		w.Require("a busy machine gets far fewer", busy < idle/2)
+	})
+}
+
+func TestAClientThatWaitsForEachAnswerIsNotPaced(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Timing.Pace, w.Timing.FixedPace = 500*ms, true
+		a := atRestWithWitnesses(w, 1)[0]
+		w.Run(time.Second)
+		for range 10 {
+			w.Require("it is answered well within the interval", w.Within(100*ms, begin(w, a, get("k"))))
+		}
+	})
+}

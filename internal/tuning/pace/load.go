@@ -1,0 +1,27 @@
+package pace
+
+import "time"
+
+// A Load says how busy a process and its machine have lately been. It is the one measure of that: whatever
+// adapts to load is given this value, and the simulator chooses it. The zero value is an idle machine.
+type Load struct {
+	// Machine is the share that is in use, by anybody, of the processor time that this process may have.
+	Machine float64
+	// Own is how many processors this process has used.
+	Own float64
+}
+
+// Toward returns the load after a measurement of some time. Rounds follow the load and also cause it, so quick whole steps would oscillate.
+func (l Load) Toward(measured Load, over time.Duration) Load {
+	const wholeStep = 750 * time.Millisecond
+	step := min(float64(over)/float64(wholeStep), 1)
+	return Load{l.Machine + step*(min(max(measured.Machine, 0), 1)-l.Machine), measured.Own}
+}
+
+// Overworked reports whether the process has much to do, and is given the time for it. One that is starved is not.
+func (l Load) Overworked() bool { return l.Own >= 0.5 }
+
+// Saturated reports whether a thread that wakes is unlikely to find an idle processor.
+func (l Load) Saturated() bool { return l.Machine >= saturated }
+
+const saturated = 0.9
