@@ -168,9 +168,29 @@ func (s *Store) undiff(x *expander, op *Op) (ok bool) {
 // A session's value never changes without its version. So its leader can then perform the writes that it has, and expand nothing.
 func (s *Store) HasBases(bases Bases) bool {
 	for d := newDecoder(bases); d.More(); {
-		if e := lookUp(&s.sessions, d.Bytes()); !e.found || e.version != d.Number() {
-			return false
+		var chains [lookahead]chain
+		n, ahead := 0, d
+		for ; n < lookahead && ahead.More(); n++ {
+			chains[n] = s.sessions.chainOf(ahead.Bytes())
+			ahead.Number()
+		}
+		follow(chains[:n])
+		for range n {
+			if !s.hasVersion(d.Bytes(), d.Number()) {
+				return false
+			}
 		}
 	}
 	return true
+}
+
+// hasVersion reads only the start of the session's record.
+func (s *Store) hasVersion(key []byte, version uint64) bool {
+	p, found := s.sessions.find(key)
+	if !found {
+		return false
+	}
+	d := newDecoder(s.sessions.at(p))
+	d.Bytes() // the key
+	return d.Uint64() == version
 }
