@@ -5,16 +5,16 @@ var compressionMutants = []mutant{
 	{"a diff from a session that an unapplied entry rewrites", "TestDiffsSurviveWhatBefallsTheirEntries", []edit{
 		{"store/session/compressor.go", "uint64(age) < p.Round-p.Applied", "age > age"},
 	}},
-	{"a diff is applied to any version", "TestAnEntryIsVoidEverywhereIfASessionIsNotAsItsLeaderForesaw", []edit{
+	{"a diff is applied to any version", "store/session.TestAnEntryIsVoidEverywhereIfASessionIsNotAsItsLeaderForesaw", []edit{
 		{"store/session/expand.go", "e.version != d.Number()^op.Fence", "d.Number() > 1<<63"},
 	}},
-	{"compressed entries are believed", "TestAMalformedCompressedEntryIsRefused", []edit{
+	{"compressed entries are believed", "store/session.TestAMalformedCompressedEntryIsRefused", []edit{
 		{"store/session/check.go", "return checkCompressed(d.Rest())", "return nil"},
 	}},
-	{"entries are compressed beside an older build", "TestNothingIsCompressedForBuildsThatCouldNotReadIt", []edit{
+	{"entries are compressed beside an older build", "store/session.TestNothingIsCompressedForBuildsThatCouldNotReadIt", []edit{
 		{"store/session/compressor.go", "s.level < CompressionLevel || ", ""},
 	}},
-	{"all users' values share a window", "TestAGuessAtAnotherUsersDataDoesNotChangeAnyLength", []edit{
+	{"all users' values share a window", "store/session.TestAGuessAtAnotherUsersDataDoesNotChangeAnyLength", []edit{
 		{"store/session/compressor.go", "p.Audience(op.Key)", "0"},
 	}},
 }
