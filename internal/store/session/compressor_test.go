@@ -110,7 +110,7 @@ func TestAnEntryIsVoidEverywhereIfASessionIsNotAsItsLeaderForesaw(t *testing.T) 
 		s.Apply(encodeOps(unforeseen))
 		entered := false
 		if s.HasBases(bases) || !s.ApplyEntry(compressed, func() { entered = true }) || !entered || !sameState(s, untouched) {
-			t.Errorf("a diff from a session that was %s took effect", name)
+			t.Errorf("[void] a diff from a session that was %s took effect", name)
 		}
 	}
 }
@@ -123,7 +123,7 @@ func TestNothingIsCompressedForBuildsThatCouldNotReadIt(t *testing.T) {
 	view := s.View()
 	view.Compress(nil, true)
 	if compressed != nil || slices.ContainsFunc(allChunks(view), isCompressed) {
-		t.Error("an entry or a snapshot is compressed")
+		t.Error("[level] an entry or a snapshot is compressed")
 	}
 }
 
@@ -172,7 +172,7 @@ func TestAMalformedCompressedEntryIsRefused(t *testing.T) {
 		"a diff in a plain entry":       diffed(Set, 0, 0, 10),
 	} {
 		if CheckEntry(entry) == nil {
-			t.Errorf("%s: the entry passed", name)
+			t.Errorf("[malformed] %s: the entry passed", name)
 		}
 	}
 	s := compressibleStore(setOp("a", []byte("short")))
@@ -222,7 +222,7 @@ func TestAGuessAtAnotherUsersDataDoesNotChangeAnyLength(t *testing.T) {
 			t.Errorf("%s: with one audience, a right guess gives %v and a wrong one %v, so this test shows nothing", name, right, wrong)
 		}
 		if right, wrong := lengths(victim, secret, byFirstLetter), lengths(victim, randomBytes(2, 48), byFirstLetter); right != wrong || right[0] == 0 {
-			t.Errorf("%s: a right guess gives the lengths %v, and a wrong one %v", name, right, wrong)
+			t.Errorf("[leak] %s: a right guess gives the lengths %v, and a wrong one %v", name, right, wrong)
 		}
 	}
 }
