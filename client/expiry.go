@@ -60,7 +60,7 @@ type Consumer[T any] struct {
 // Processes that consume under one name share its events, and one that waits costs the fleet almost nothing.
 func (s *Store[T]) Consume(ctx context.Context, consumer Consumer[T]) error {
 	return s.client.consume(ctx, &reader{
-		family: allExpiries, name: consumer.Name, missed: consumer.Missed, poll: consumer.Poll,
+		family: allExpiries, name: consumer.Name, missed: consumer.Missed, poll: consumer.Poll, subscribes: true,
 		handle: func(ctx context.Context, events *fields) error {
 			info, value := events.array().description()
 			if *events.err != nil || !strings.HasPrefix(info.Key, consumer.Prefix) {

@@ -36,6 +36,7 @@ type reader struct {
 	missed       func(ctx context.Context, group int, count int64) error
 	inGroup      func(group int) bool
 	concurrent   bool
+	subscribes   bool // where a group lacks the consumer
 	poll         time.Duration
 	turn         sync.Mutex // held while one of its functions runs, unless it is concurrent
 }
@@ -124,7 +125,7 @@ func (f *feed) follow(ctx context.Context) error {
 		if err == nil {
 			err = f.handlePage(ctx)
 		}
-		if errors.Is(err, ErrNotFound) && !f.failed && f.family == allExpiries {
+		if errors.Is(err, ErrNotFound) && !f.failed && f.subscribes {
 			_, err = f.command(ctx, minor, ".SUBSCRIBE", "ID", rand.Text())
 		}
 		if err != nil {

@@ -14,11 +14,17 @@ import (
 // That session may have been lost in any group, so in place of ErrNotFound it returns any loss that it can find.
 // It waits for a group that is down only if that has been through a recovery which may have lost this client's writes.
 func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error) {
-	l, ended := &aliasRead{method: *s.client.newMethod(ctx), alias: alias}, make(wakeUp)
-	l.begin(ended, nil)
-	<-ended
+	l := s.client.readAlias(ctx, alias)
 	defer l.read.recycle()
 	return s.described(l.read.reply, l.checkAbsence(l.read.err))
+}
+
+// readAlias returns a look-up that has ended.
+func (c *Client) readAlias(ctx context.Context, alias string) *aliasRead {
+	l, ended := &aliasRead{method: *c.newMethod(ctx), alias: alias}, make(wakeUp)
+	l.begin(ended, nil)
+	<-ended
+	return l
 }
 
 // A wakeUp is a sequel for a goroutine that waits.

@@ -148,7 +148,7 @@ func rawCall(all ...[][]byte) (*call, error) {
 		}
 	}
 	if len(all) == 0 || len(all[0]) < 2 {
-		return nil, fmt.Errorf("%w: give a command whose first argument is a key", ErrRejected)
+		return nil, errNoKey
 	}
 	return callFor(all[0][1]), nil
 }

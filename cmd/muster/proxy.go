@@ -71,7 +71,7 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer upstream.Close()
-	config.Fleet = upstream.Raw()
+	config.Fleet, config.Client = upstream.Raw(), upstream
 	config.MaxClients, err = roomForCallers(c.MaxClients, upstream, config.Log)
 	if err != nil {
 		return err

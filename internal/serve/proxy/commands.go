@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/session"
 )
 
 // A command is an entry in the table of all that a program may send.
@@ -27,12 +28,12 @@ const (
 	beforeAuth  rules = 1 << iota // without a password
 	neverQueued                   // at once, even in a transaction
 	listing                       // once all the commands before it have ended
+	everyGroup                    // likewise, and it writes
 )
 
-// sessionCommands are those of Muster's own commands that are about one key, and do not return it.
-// The others take anchors or aliases, which need a client that knows of groups.
+// sessionCommands are those of Muster's own commands that are about one hash slot, and return no key.
 const sessionCommands = "SESSION.CREATE SESSION.GET SESSION.UPDATE SESSION.HANDOVER SESSION.TOUCH SESSION.DELETE " +
-	"SESSION.PUT SESSION.PATCH SESSION.REMOVE SESSION.SCHEDULE SESSION.TIMERS LOOKUP.RESERVE POOL.CREATE POOL.TAKE POOL.INFO"
+	"SESSION.PUT SESSION.PATCH SESSION.REMOVE SESSION.SCHEDULE SESSION.TIMERS SESSION.ATOMIC LOOKUP.RESERVE POOL.CREATE POOL.TAKE POOL.INFO"
 
 func commandsByName(m *metrics) map[string]*command {
 	byName, voters := map[string]*command{}, resp.Commands()
@@ -44,7 +45,8 @@ func commandsByName(m *metrics) map[string]*command {
 	for name := range strings.FieldsSeq(sessionCommands) {
 		byName[name] = &command{Command: voters[name]}
 	}
-	delete(byName, "ONCE") // the proxy chooses the IDs
+	byName["SESSION.LOOKUP"] = &command{Command: &resp.Command{Name: "SESSION.LOOKUP", Arity: 2, Kind: session.Get}} // aliases.go
+	delete(byName, "ONCE")                                                                                           // the proxy chooses the IDs
 	local := func(name string, arity int, rules rules, run func(*conn, [][]byte) []byte) {
 		byName[name] = &command{Command: &resp.Command{Name: name, Arity: arity}, local: run, rules: rules}
 	}
@@ -72,6 +74,24 @@ func commandsByName(m *metrics) map[string]*command {
 	local("SESSION.DESCRIBE", 2, listing, (*conn).describe)
 	local("LOOKUP.KEYS", -3, listing, (*conn).lookupKeys)
 
+	// owners.go
+	write := func(name string, arity int, parse fleetWrite) { local(name, arity, everyGroup, parse.alone) }
+	local("SESSION.LIST", -3, listing, (*conn).listSessions)
+	local("OWNER.FENCES", -2, listing, (*conn).ownerFences)
+	write("OWNER.FENCE", -3, (*conn).fenceOwner)
+	write("OWNER.UNFENCE", -3, (*conn).unfenceOwner)
+	write("SESSION.TAKEOVER", -3, (*conn).takeOver)
+
+	// consumers.go
+	events, expiries := family{}, family{expiries: true}
+	write("EVENTS.SUBSCRIBE", -3, events.subscribe)
+	write("EXPIRED.SUBSCRIBE", 3, expiries.subscribe)
+	for name, f := range map[string]family{"EVENTS": events, "EXPIRED": expiries} {
+		local(name+".READ", -3, listing, f.read)
+		write(name+".ACK", 4, f.acknowledge)
+		write(name+".UNSUBSCRIBE", 3, f.unsubscribe)
+	}
+
 	// transaction.go
 	local("MULTI", 1, neverQueued, (*conn).multi)
 	local("EXEC", 1, neverQueued, (*conn).exec)
@@ -89,7 +109,12 @@ func always(reply []byte) func(*conn, [][]byte) []byte {
 	return func(*conn, [][]byte) []byte { return reply }
 }
 
-func (cmd *command) writes() bool { return cmd.Name == "EXEC" || cmd.local == nil && cmd.Kind.Writes() }
+func (cmd *command) writes() bool { return cmd.Name == "EXEC" || cmd.alwaysWrites() }
+
+// alwaysWrites leaves out EXEC, whose commands may all be reads.
+func (cmd *command) alwaysWrites() bool {
+	return cmd.local == nil && cmd.Kind.Writes() || cmd.rules&everyGroup != 0
+}
 
 func (cmd *command) isSession() bool { return strings.HasPrefix(cmd.Name, "SESSION.") }
 
@@ -114,9 +139,10 @@ func (cmd *command) isKey(position int) bool {
 	return position > 0 && (position-1)%cmd.KeyStep() == 0
 }
 
-// takesPrefix reports whether the word at a position gets its database's prefix. POOL.TAKE names a key that it does not touch.
+// takesPrefix reports whether the word at a position gets its database's prefix. POOL.TAKE names a key that it does not touch,
+// and SESSION.LOOKUP is routed by an alias.
 func (cmd *command) takesPrefix(position int) bool {
-	return cmd.isKey(position) || position == 2 && cmd.Name == "POOL.TAKE"
+	return cmd.isKey(position) && cmd.Name != "SESSION.LOOKUP" || position == 2 && cmd.Name == "POOL.TAKE"
 }
 
 // longestName is more than any command's.
@@ -150,14 +176,16 @@ func (c *conn) dispatch(words [][]byte) {
 		c.refuse("ERR unknown command " + string(resp.Quote(words[0])) + ": see docs/start/proxy.md")
 	case !cmd.Takes(len(words)):
 		c.refuse("ERR wrong number of arguments for '" + strings.ToLower(cmd.Name) + "' command")
-	case !hasDatabase && (cmd.local == nil || cmd.rules&listing != 0):
+	case !hasDatabase && (cmd.local == nil || cmd.rules&(listing|everyGroup) != 0):
 		c.refuse(noSuchDatabase)
-	case c.transaction != nil && cmd.Name == "LOOKUP.RESERVE":
-		c.refuse("ERR LOOKUP.RESERVE goes to another group than its key: send it before MULTI")
+	case c.transaction != nil && (cmd.Name == "LOOKUP.RESERVE" || cmd.Name == "SESSION.LOOKUP"):
+		c.refuse("ERR " + cmd.Name + " goes to another group than its key: send it before MULTI")
 	case c.transaction != nil && cmd.rules&neverQueued == 0:
 		c.enqueue(cmd, words)
 	case cmd.local == nil:
 		c.forward(cmd, words)
+	case cmd.rules&everyGroup != 0:
+		c.reply(cmd.local(c, words[1:]))
 	case cmd.rules&listing != 0:
 		c.list(cmd, words[1:])
 	default:

@@ -36,7 +36,9 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	r.hashSlots = slices.Compact(r.hashSlots)
 
 	send := (*conn).send
-	switch {
+	switch steps := c.inSteps(&r, words); {
+	case steps != nil:
+		send = steps
 	case len(r.hashSlots) == 1 && r.writes:
 		r.link = c.linkFor(&r, words)
 	case len(r.hashSlots) == 1:
@@ -80,6 +82,9 @@ func (c *conn) own(cmd *command, words [][]byte) [][]byte {
 		}
 		buf = append(buf, word...)
 		copies[i] = buf[start:]
+	}
+	if cmd.Name == "SESSION.ATOMIC" {
+		c.prefixParts(copies)
 	}
 	return copies
 }

@@ -49,7 +49,7 @@ func (c *conn) list(cmd *command, args [][]byte) {
 	c.reply(inProtocol(c.resp3 && cmd.isSession(), cmd, reply)) // only descriptions have nulls
 }
 
-// A query is a SESSION.SCAN, FIND or COUNT, whose options confine it to a database's prefix.
+// A query is a SESSION.SCAN, LIST, FIND or COUNT, whose options confine it to a database's prefix.
 type query struct {
 	name string
 	// anchor, if set, is the only one that it needs.
@@ -125,8 +125,12 @@ func (c *conn) page(anchor string, cursor uint64, q query) (f found, next uint64
 	return f, next, err
 }
 
-// withoutPrefix takes a prefix off each of some keys or descriptions.
+// withoutPrefix takes a prefix off each of some keys or descriptions, and drops the descriptions that lack it.
 func withoutPrefix(items [][]byte, prefix string) [][]byte {
+	if prefix == "" {
+		return items
+	}
+	items = slices.DeleteFunc(items, func(item []byte) bool { return item[0] == '*' && !bytes.HasPrefix(keyOf(item), []byte(prefix)) })
 	for i, item := range items {
 		if item[0] == '$' {
 			items[i] = bulk(textOf(item)[len(prefix):])
@@ -148,7 +152,7 @@ func (c *conn) fetch(read func(context.Context, [][]byte) ([]byte, error), words
 		return nil, c.unlessAbandoned(client.ErrUnavailable)
 	}
 	cost := int64(pageCost)
-	if is(words[0], "SESSION.FIND") || is(words[0], "SESSION.DESCRIBE") {
+	if is(words[0], "SESSION.FIND") || is(words[0], "SESSION.LIST") || is(words[0], "SESSION.DESCRIBE") {
 		cost += session.MaxRecord
 	}
 	held, err := s.takeRoom(ctx, []int{keyspace.HashSlot(words[1])}, cost)

@@ -1,0 +1,198 @@
+package proxy
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A write that has RESERVE in place of a token is taken apart here, and the Go client does its steps.
+// Whatever cannot be taken apart is passed on as it is, so that the voter says what is wrong with it.
+
+// A sender performs a forwarded command.
+type sender = func(*conn, context.Context, *command, [][]byte) ([]byte, error)
+
+// optionWords has the number of words that follow each option of a session's write.
+var optionWords = map[string]int{
+	"IFABSENT": 0, "IFPRESENT": 0, "EXPIRE": 0,
+	"ID": 1, "TTL": 1, "IFVERSION": 1, "IFOWNER": 1, "VALUE": 1, "DIGEST": 1, "UNTAG": 1, "UNALIAS": 1,
+	"TIMER": 1, "UNTIMER": 1, "AFTER": 1, "AT": 1, "EVERY": 1, "TIMES": 1,
+	"TAG": 2, "ADDTAG": 2, "ALIAS": 2, "LOOKUP": 3, "SPLICE": 3,
+}
+
+// A reserving is a write, or the writes of a SESSION.ATOMIC, with what they ask the proxy to reserve.
+type reserving struct {
+	server *Server
+	writes []client.RawWrite
+	// routes are the aliases and the lookups' values, which say where each is reserved.
+	routes [][]byte
+	id     []byte
+}
+
+func isReserve(word []byte) bool { return is(word, "RESERVE") }
+
+// inSteps returns the sender of a command that takes several steps, and adds their hash slots to its request. Otherwise it returns nil.
+func (c *conn) inSteps(r *request, words [][]byte) sender {
+	if r.command.Name == "SESSION.LOOKUP" {
+		return lookUpIn(c.server.cfg.Databases[c.database])
+	}
+	if !r.writes || !r.command.isSession() || !slices.ContainsFunc(words[2:], isReserve) {
+		return nil
+	}
+	v := &reserving{server: c.server}
+	if !v.parse(r.command, words) || len(v.routes) == 0 {
+		return nil
+	}
+	hashSlots := slices.Clone(r.hashSlots)
+	for _, route := range v.routes {
+		hashSlots = append(hashSlots, keyspace.HashSlot(route))
+	}
+	slices.Sort(hashSlots)
+	if hashSlots = slices.Compact(hashSlots); v.id != nil && len(hashSlots) == 1 {
+		return nil // the voter reserves these in the write itself, and so under its ID
+	}
+	r.hashSlots, r.routes = hashSlots, append(r.routes, v.routes...)
+	return v.send
+}
+
+func (v *reserving) parse(cmd *command, words [][]byte) (understood bool) {
+	if cmd.Name != "SESSION.ATOMIC" {
+		return v.add(cmd, words)
+	}
+	parts, rest := partsOf(words)
+	for _, part := range parts {
+		cmd := v.server.lookUp(part[0])
+		if cmd == nil || !cmd.Takes(len(part)) || keyspace.HashSlot(part[1]) != keyspace.HashSlot(words[1]) || !v.add(cmd, part) || v.id != nil {
+			return false
+		}
+	}
+	if len(rest) == 2 && is(rest[0], "ID") && len(rest[1]) > 0 {
+		v.id, rest = rest[1], nil
+	}
+	return len(rest) == 0
+}
+
+// partsOf returns the writes of a SESSION.ATOMIC, each with a name and a key, and the words that follow them.
+func partsOf(words [][]byte) (parts [][][]byte, rest [][]byte) {
+	for rest = words[2:]; len(rest) > 0; {
+		count, err := strconv.Atoi(string(rest[0]))
+		if err != nil || count < 2 || count >= len(rest) {
+			break
+		}
+		parts, rest = append(parts, rest[1:1+count]), rest[1+count:]
+	}
+	return parts, rest
+}
+
+// prefixParts puts the database's prefix before the key of each write in a SESSION.ATOMIC.
+func (c *conn) prefixParts(words [][]byte) {
+	parts, _ := partsOf(words)
+	for _, part := range parts {
+		part[1] = c.inDatabase(part[1])
+	}
+}
+
+func (v *reserving) add(cmd *command, words [][]byte) (understood bool) {
+	fixed := max(cmd.Arity, -cmd.Arity, 2)
+	w := client.RawWrite{Words: append([][]byte{[]byte(cmd.Name)}, words[1:fixed]...)}
+	for rest := words[fixed:]; len(rest) > 0; {
+		name := string(bytes.ToUpper(rest[0]))
+		count, known := optionWords[name]
+		if !known || count >= len(rest) {
+			return false
+		}
+		switch args := rest[1 : 1+count]; {
+		case name == "ID" && (v.id != nil || len(args[0]) == 0):
+			return false
+		case name == "ID":
+			v.id = args[0]
+		case name == "ALIAS" && !isReserve(args[1]):
+			w.Options = append(w.Options, v.server.cfg.Client.Raw().Reserved(string(words[1]), string(args[0]), string(args[1])))
+		case name == "ALIAS":
+			w.Options, v.routes = append(w.Options, client.Alias(string(args[0]))), append(v.routes, args[0])
+		case name == "LOOKUP":
+			w.Options = append(w.Options, client.LookupTag(string(args[0]), string(args[1])))
+			if isReserve(args[2]) {
+				v.routes = append(v.routes, args[1])
+			}
+		case name == "UNALIAS":
+			w.Options = append(w.Options, client.Unalias(string(args[0])))
+		case name == "IFABSENT":
+			w.Options = append(w.Options, client.IfAbsent())
+		default:
+			w.Words = append(w.Words, rest[:1+count]...)
+		}
+		rest = rest[1+count:]
+	}
+	v.writes = append(v.writes, w)
+	return true
+}
+
+var noOwnID = failure("ERR only SESSION.PUT can have both an ID and RESERVE for another hash slot: leave the ID to the proxy")
+
+func (v *reserving) send(c *conn, ctx context.Context, cmd *command, _ [][]byte) ([]byte, error) {
+	if v.id != nil && cmd.Name != "SESSION.PUT" {
+		return noOwnID, nil
+	}
+	return asReply(c.sendWrite(ctx, func(ctx context.Context) ([]byte, error) {
+		fleet, w := c.server.cfg.Client.Raw(), v.writes[0]
+		if cmd.Name == "SESSION.ATOMIC" {
+			return fleet.CommitAliased(ctx, v.writes)
+		}
+		w.Options = append(slices.Clip(w.Options), client.ID(string(v.id)))
+		return fleet.WriteAliased(ctx, w)
+	}))
+}
+
+// lookUpIn returns the sender of a SESSION.LOOKUP. A session of another database is as good as none.
+func lookUpIn(prefix string) sender {
+	return func(c *conn, ctx context.Context, _ *command, words [][]byte) ([]byte, error) {
+		read := func() ([]byte, error) { return c.server.cfg.Client.Raw().Lookup(ctx, string(words[1])) }
+		hadOrphans := c.server.orphans[anyHashSlot].Load() != nil
+		reply, err := c.sendRead(ctx, read)
+		if err == nil && hadOrphans { // only now is it known which of them this read had to wait for
+			hashSlot := keyspace.HashSlot(keyOf(reply))
+			c.server.orphans.await(ctx, hashSlot, hashSlot+1)
+			reply, err = c.sendRead(ctx, read)
+		}
+		if errors.Is(err, client.ErrNotFound) || err == nil && !bytes.HasPrefix(keyOf(reply), []byte(prefix)) {
+			return null, nil
+		} else if err != nil {
+			return asReply(nil, err)
+		}
+		return withoutPrefix([][]byte{reply}, prefix)[0], nil
+	}
+}
+
+// keyOf returns a description's key.
+func keyOf(description []byte) []byte { return textOf(elements(description)[0]) }
+
+// asReply turns the Go client's refusals into error replies. It leaves the errors that conclude must act on.
+func asReply(reply []byte, err error) ([]byte, error) {
+	is := func(kind error) bool { return errors.Is(err, kind) }
+	if err == nil || is(client.ErrUnknown) || is(client.ErrLost) || is(client.ErrUnavailable) {
+		return reply, err
+	}
+	if taken, named := errors.AsType[*client.AliasError](err); named { // whose key may be another database's
+		return failure("ERR TAKEN the alias " + string(resp.Quote([]byte(taken.Alias))) + " is another session's, or its pool holds it back"), nil
+	} else if is(client.ErrAliasTaken) {
+		return failure("ERR TAKEN an alias is another session's"), nil
+	}
+	if inner, blamed := errors.AsType[*client.TransactionError](err); blamed {
+		err = inner.Err
+	}
+	if found := votersReply.FindStringSubmatch(err.Error()); found != nil {
+		return failure(found[1] + found[2]), nil
+	}
+	return nil, err
+}
+
+// votersReply finds the refusal that an error of the Go client quotes: in brackets if it is a condition, and otherwise after a colon.
+var votersReply = regexp.MustCompile(`(?s)^muster: [^("]*?(?:\(((?:EXISTS|NOTFOUND|FENCED|CONFLICT|WRONGTYPE) .*)\)|: ((?:ERR|OOM|NOPERM|TOOLATE|CROSSSLOT) .*))$`)

@@ -1,0 +1,218 @@
+package proxy
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/muster/client"
+)
+
+// The Go client consumes, and its handler waits while a program has the page: a READ borrows one, and an ACK lets the handler return.
+// Consumers belong to the proxy and not to a connection, since a library may send those two on different connections of its pool.
+
+const (
+	// defaultBlock is how long a READ waits for a page.
+	defaultBlock = time.Second
+	// loanTime is how long a page is kept from other readers, as a leader keeps it from other processes.
+	loanTime = 5 * time.Second
+	// idleTime is how long a consumer outlasts its last READ, and the last connection that has yet to acknowledge a page.
+	idleTime = time.Minute
+)
+
+// A family is EVENTS or EXPIRED.
+type family struct{ expiries bool }
+
+// A consumerName includes its database's prefix, so that databases do not take each other's events.
+type consumerName struct {
+	family
+	name string
+}
+
+func (f family) named(c *conn, name []byte) consumerName {
+	return consumerName{f, string(c.inDatabase(name))}
+}
+
+// consumers are those that programs are reading.
+type consumers struct {
+	mu     sync.Mutex
+	byName map[consumerName]*consumer
+	// pages has each that is waiting for its ACK, by its cursor.
+	pages sync.Map
+}
+
+type consumer struct {
+	offers chan *page
+	stop   context.CancelFunc
+	ended  chan struct{}
+	err    error  // is set before it has ended
+	losses uint64 // how many had been found when it began
+	idle   *time.Timer
+}
+
+type page struct {
+	of           consumerName
+	reply        []byte
+	borrower     chan *conn
+	acknowledged context.CancelFunc
+}
+
+// consumer returns the one with a name, which it starts if need be.
+func (s *Server) consumer(name consumerName, prefix string) *consumer {
+	all := &s.consumers
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	losses := s.cfg.Fleet.Losses()
+	if k := all.byName[name]; k != nil && k.losses == losses && k.idle.Reset(idleTime) {
+		return k
+	} else if k != nil {
+		k.stop()
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	k := &consumer{offers: make(chan *page), stop: stop, ended: make(chan struct{}), losses: losses, idle: time.AfterFunc(idleTime, stop)}
+	all.byName[name] = k
+	go func() {
+		k.err = s.cfg.Client.Raw().Consume(ctx, client.RawConsumer{
+			Name: name.name, Expiries: name.expiries,
+			Handle: func(ctx context.Context, missed int64, events [][]byte) error {
+				return all.lend(ctx, k, name, missed, name.inDatabase(events, prefix))
+			},
+		})
+		if errors.Is(k.err, client.ErrLost) { // no program may be reading
+			s.reportLoss(k.err)
+			k.err = errAbandoned
+		}
+		stop()
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if all.byName[name] == k {
+			delete(all.byName, name)
+		}
+		close(k.ended)
+	}()
+	return k
+}
+
+// inDatabase returns the events of the keys that have a prefix, without that.
+func (f family) inDatabase(events [][]byte, prefix string) (kept [][]byte) {
+	if f.expiries {
+		return withoutPrefix(events, prefix)
+	}
+	for _, event := range events {
+		fields := elements(event)
+		last := len(fields) - 1
+		if description := withoutPrefix(fields[last:], prefix); len(description) > 0 {
+			kept = append(kept, array(append(fields[:last], description[0])...))
+		}
+	}
+	return kept
+}
+
+// lend offers a page to one reader after another, until it is acknowledged.
+func (all *consumers) lend(ctx context.Context, k *consumer, name consumerName, missed int64, events [][]byte) error {
+	if missed == 0 && len(events) == 0 {
+		return nil
+	}
+	open, acknowledged := context.WithCancel(ctx)
+	defer acknowledged()
+	cursor := rand.Text()
+	p := &page{name, array(bulk(cursor), integer(missed), array(events...)), make(chan *conn, 1), acknowledged}
+	all.pages.Store(cursor, p)
+	defer all.pages.Delete(cursor)
+
+	offers := k.offers
+	var hungUp <-chan struct{}
+	for open.Err() == nil {
+		select {
+		case offers <- p:
+			offers, hungUp = nil, (<-p.borrower).wanted.Done()
+		case <-hungUp:
+			offers, hungUp = k.offers, nil
+		case <-time.After(loanTime):
+			if offers = k.offers; hungUp != nil {
+				k.idle.Reset(idleTime)
+			}
+		case <-open.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// end stops the proxy's reading of a consumer, and drops the pages that it has fetched.
+func (all *consumers) end(name consumerName) {
+	all.mu.Lock()
+	k := all.byName[name]
+	all.mu.Unlock()
+	if k != nil {
+		k.stop()
+		<-k.ended
+	}
+}
+
+var noEvents = array(bulk("0"), integer(0), array())
+
+func (f family) read(c *conn, args [][]byte) []byte {
+	block := defaultBlock
+	if !eachOption(args[2:], map[string]option{"BLOCK": millisecondsOption(&block)}) || block < 0 {
+		return syntaxError
+	}
+	if c.stretch.ctx.Err() != nil { // the commands before it may not have ended
+		return c.conclude(nil, c.unlessAbandoned(client.ErrUnavailable))
+	}
+	k := c.server.consumer(f.named(c, args[1]), c.server.cfg.Databases[c.database])
+	select {
+	case p := <-k.offers:
+		p.borrower <- c
+		return c.conclude(p.reply, nil)
+	case <-k.ended:
+		if !errors.Is(k.err, context.Canceled) {
+			return c.conclude(asReply(nil, k.err))
+		}
+	case <-time.After(min(block, c.server.cfg.Timeout/2, idleTime/2)):
+	case <-c.stretch.ctx.Done():
+	}
+	return noEvents
+}
+
+// acknowledge does nothing with a cursor that this process does not know. Its events then come again, unless it was a repeat.
+func (f family) acknowledge(c *conn, args [][]byte) func(context.Context) ([]byte, error) {
+	return func(context.Context) ([]byte, error) {
+		if p, lent := c.server.consumers.pages.Load(string(args[2])); lent && p.(*page).of == f.named(c, args[1]) {
+			p.(*page).acknowledged()
+		}
+		return ok, nil
+	}
+}
+
+var eventKinds = []client.EventKind{client.Created, client.Updated, client.HandedOver, client.Deleted, client.Expired, client.TimerFired}
+
+func (f family) subscribe(c *conn, args [][]byte) func(context.Context) ([]byte, error) {
+	var s client.Selection
+	options := map[string]option{"PREFIX": c.prefixOption(&s.Prefix), "NOVALUES": {0, func([][]byte) { s.NoValues = true }}}
+	for _, kind := range eventKinds {
+		options[strings.ToUpper(string(kind))] = option{0, func([][]byte) { s.Kinds = append(s.Kinds, kind) }}
+	}
+	if !eachOption(args[2:], options) {
+		return nil
+	}
+	return func(ctx context.Context) ([]byte, error) {
+		if f.expiries {
+			return ok, c.server.cfg.Client.Subscribe(ctx, f.named(c, args[1]).name)
+		}
+		return ok, c.server.cfg.Client.SubscribeEvents(ctx, f.named(c, args[1]).name, s)
+	}
+}
+
+func (f family) unsubscribe(c *conn, args [][]byte) func(context.Context) ([]byte, error) {
+	return func(ctx context.Context) ([]byte, error) {
+		name := f.named(c, args[1])
+		defer c.server.consumers.end(name)
+		if f.expiries {
+			return ok, c.server.cfg.Client.Unsubscribe(ctx, name.name)
+		}
+		return ok, c.server.cfg.Client.UnsubscribeEvents(ctx, name.name)
+	}
+}

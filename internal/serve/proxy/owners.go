@@ -1,0 +1,164 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/store/session"
+)
+
+// Through the proxy the fleet is one group. So these commands ignore their anchor, and the Go client takes each to every group.
+
+var syntaxError = failure("ERR syntax error: see docs/reference/proxy-commands.md")
+
+// A fleetWrite checks a command's arguments, and returns the call that performs it, or nil if they are bad.
+type fleetWrite func(c *conn, args [][]byte) func(context.Context) ([]byte, error)
+
+// alone performs a write after all the connection's earlier commands, and before it reads another. A hang-up does not stop it.
+func (parse fleetWrite) alone(c *conn, args [][]byte) (reply []byte) {
+	write := parse(c, args)
+	if write == nil {
+		return syntaxError
+	}
+	r := &request{writes: true, arrived: c.in.arrived, priority: c.priority}
+	c.holdUpReader(func() {
+		c.jobs.awaitAll(c.whole)
+		if c.isBehindFailure(r) {
+			reply = c.conclude(nil, errBehindFailure)
+		} else if c.maySend() {
+			r.ctx, r.done = context.WithTimeout(c.owed, c.server.cfg.Timeout)
+			defer r.done()
+			ctx, done := c.callContext(r)
+			defer done()
+			reply = c.conclude(asReply(c.sendWrite(ctx, write)))
+			c.noteIfTimedOut(r)
+		}
+	})
+	return reply
+}
+
+// eachOption calls the function of each option with so many words as it takes, and reports whether all were known and whole.
+func eachOption(args [][]byte, options map[string]option) (understood bool) {
+	for len(args) > 0 {
+		o, known := options[strings.ToUpper(string(args[0]))]
+		if !known || o.words >= len(args) {
+			return false
+		}
+		o.take(args[1:])
+		args = args[1+o.words:]
+	}
+	return true
+}
+
+type option struct {
+	words int
+	take  func(args [][]byte)
+}
+
+// prefixOption sets a prefix to that of the database, which the option makes longer.
+func (c *conn) prefixOption(prefix *string) option {
+	*prefix = c.server.cfg.Databases[c.database]
+	return option{1, func(args [][]byte) { *prefix = string(c.inDatabase(args[0])) }}
+}
+
+// millisecondsOption gives a negative duration for anything but a number from 1 to a hundred years.
+func millisecondsOption(d *time.Duration) option {
+	return option{1, func(args [][]byte) {
+		ms, err := strconv.ParseInt(string(args[0]), 10, 64)
+		if *d = time.Duration(ms) * time.Millisecond; err != nil || ms < 1 || ms > session.MaxTTL.Milliseconds() {
+			*d = -1
+		}
+	}}
+}
+
+func (c *conn) listSessions(args [][]byte) []byte {
+	cursor, err := strconv.ParseUint(string(args[1]), 10, 64)
+	if err != nil {
+		return failure("ERR invalid cursor")
+	}
+	return c.nextPage(cursor, query{name: "SESSION.LIST", prefix: c.server.cfg.Databases[c.database], options: args[2:]})
+}
+
+func (c *conn) fenceOwner(args [][]byte) func(context.Context) ([]byte, error) {
+	var how client.Fencing
+	if !eachOption(args[2:], map[string]option{
+		"PREFIX": c.prefixOption(&how.Prefix),
+		"TTL":    millisecondsOption(&how.TTL),
+		"HEIR":   {1, func(args [][]byte) { how.Heirs = append(how.Heirs, string(args[0])) }},
+	}) || how.TTL < 0 {
+		return nil
+	}
+	return func(ctx context.Context) ([]byte, error) {
+		handedOver, err := c.server.cfg.Client.FenceOwner(ctx, string(args[1]), how)
+		return array(bulk("0"), integer(int64(handedOver))), err
+	}
+}
+
+func (c *conn) unfenceOwner(args [][]byte) func(context.Context) ([]byte, error) {
+	var prefix string
+	if !eachOption(args[2:], map[string]option{"PREFIX": c.prefixOption(&prefix)}) {
+		return nil
+	}
+	return func(ctx context.Context) ([]byte, error) {
+		return ok, c.server.cfg.Client.UnfenceOwner(ctx, string(args[1]), prefix)
+	}
+}
+
+// ownerFences gives those that cover any of the database's keys.
+func (c *conn) ownerFences(args [][]byte) []byte {
+	var after string
+	if !eachOption(args[1:], map[string]option{"AFTER": {1, func(args [][]byte) { after = string(args[0]) }}}) {
+		return syntaxError
+	}
+	ctx, database := c.stretch.ctx, c.server.cfg.Databases[c.database]
+	return c.conclude(asReply(c.sendRead(ctx, func() ([]byte, error) {
+		fences, err := c.server.cfg.Client.OwnerFences(ctx)
+		var each [][]byte
+		for _, f := range fences {
+			if f.Owner > after && (strings.HasPrefix(f.Prefix, database) || strings.HasPrefix(database, f.Prefix)) {
+				ttl := f.TTL.Milliseconds()
+				if f.TTL == client.Forever {
+					ttl = -1
+				}
+				each = append(each, array(bulk(f.Owner), bulk(f.Prefix[min(len(database), len(f.Prefix)):]), integer(ttl)))
+			}
+		}
+		return array(each...), err
+	})))
+}
+
+var heirIsFenced = failure("FENCED the heir has itself been fenced")
+
+func (c *conn) takeOver(args [][]byte) func(context.Context) ([]byte, error) {
+	filter, heir, database := client.Filter{Owner: string(args[0])}, string(args[1]), c.server.cfg.Databases[c.database]
+	var tags []client.Condition
+	if !eachOption(args[2:], map[string]option{
+		"PREFIX": c.prefixOption(&filter.Prefix),
+		"TAG":    {2, func(args [][]byte) { tags = append(tags, client.Equal(string(args[0]), string(args[1]))) }},
+	}) || filter.Owner == "" || heir == "" {
+		return nil
+	}
+	if tags != nil {
+		filter.Where = client.And(tags...)
+	}
+	return func(ctx context.Context) ([]byte, error) {
+		taken, err := client.Bytes(c.server.cfg.Client).TakeOver(ctx, filter, func(client.Info) string { return heir })
+		switch {
+		case err != nil && len(taken) > 0:
+			return nil, errors.Join(client.ErrUnknown, err)
+		case errors.Is(err, client.ErrFenced):
+			return heirIsFenced, nil
+		}
+		slices.SortFunc(taken, func(a, b client.Info) int { return strings.Compare(a.Key, b.Key) })
+		each := make([][]byte, len(taken))
+		for i, info := range taken {
+			each[i] = array(bulk(info.Key[len(database):]), integer(info.Version), integer(info.Fence))
+		}
+		return array(each...), err
+	}
+}
