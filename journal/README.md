@@ -114,6 +114,7 @@ and for [each series of runs](runs).
 - [once](once.md): An ID on any write
 - [passing-aliases](passing-aliases.md): Passing an alias on in a transaction
 - [pools](pools.md): Pools of addresses, and fenced counters
+- [proxy-for-every-language](proxy-for-every-language.md): The proxy as the client for every language
 - [puts-and-patches](puts-and-patches.md): A put needs no read, and a patch is a list of splices
 - [reply-ids](reply-ids.md): The hash that finds a remembered reply
 - [search](search.md): Searches: one index that only narrows, and lookups that are aliases
