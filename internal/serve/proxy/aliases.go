@@ -55,7 +55,8 @@ func (c *conn) inSteps(r *request, words [][]byte) sender {
 		hashSlots = append(hashSlots, keyspace.HashSlot(route))
 	}
 	slices.Sort(hashSlots)
-	if hashSlots = slices.Compact(hashSlots); v.id != nil && len(hashSlots) == 1 {
+	hashSlots = slices.Compact(hashSlots)
+	if v.id != nil && len(hashSlots) == 1 {
 		return nil // the voter reserves these in the write itself, and so under its ID
 	}
 	r.hashSlots, r.routes = hashSlots, append(r.routes, v.routes...)
@@ -84,7 +85,7 @@ func partsOf(words [][]byte) (parts [][][]byte, rest [][]byte) {
 	for rest = words[2:]; len(rest) > 0; {
 		count, err := strconv.Atoi(string(rest[0]))
 		if err != nil || count < 2 || count >= len(rest) {
-			break
+			break // the voter refuses the whole command
 		}
 		parts, rest = append(parts, rest[1:1+count]), rest[1+count:]
 	}

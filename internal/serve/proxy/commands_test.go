@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"io/fs"
 	"net"
 	"net/http/httptest"
@@ -99,6 +100,16 @@ func TestTheProxyKnowsWhereEveryCommandsKeysAre(t *testing.T) {
 		if name == "LOOKUP.RESERVE" {
 			if cmd.isKey(1) || cmd.isKey(2) || !cmd.isKey(3) || cmd.Usage != "value name key" {
 				t.Errorf("%s %s", name, cmd.Usage)
+			}
+		} else if name == "SESSION.LOOKUP" {
+			if cmd.takesPrefix(1) {
+				t.Errorf("%s gives its alias a prefix", name)
+			}
+		} else if name == "SESSION.ATOMIC" {
+			c := &conn{server: New(Config{Databases: Databases{0: "db:"}})}
+			got := textOfCommand(c.own(cmd, bytes.Fields([]byte("SESSION.ATOMIC a 2 INCR b 3 SESSION.DELETE c 2 ID 2"))))
+			if got != "SESSION.ATOMIC db:a 2 INCR db:b 3 SESSION.DELETE db:c 2 ID 2" {
+				t.Errorf("the fleet would get %s", got)
 			}
 		} else if strings.HasPrefix(name, "POOL.") {
 			if !cmd.isKey(1) || cmd.takesPrefix(2) != strings.HasPrefix(cmd.Usage, "pool key") {

@@ -132,7 +132,8 @@ func (all *consumers) lend(ctx context.Context, k *consumer, name consumerName, 
 		case <-hungUp:
 			offers, hungUp = k.offers, nil
 		case <-time.After(loanTime):
-			if offers = k.offers; hungUp != nil {
+			offers = k.offers
+			if hungUp != nil {
 				k.idle.Reset(idleTime)
 			}
 		case <-open.Done():

@@ -70,7 +70,8 @@ func (c *conn) prefixOption(prefix *string) option {
 func millisecondsOption(d *time.Duration) option {
 	return option{1, func(args [][]byte) {
 		ms, err := strconv.ParseInt(string(args[0]), 10, 64)
-		if *d = time.Duration(ms) * time.Millisecond; err != nil || ms < 1 || ms > session.MaxTTL.Milliseconds() {
+		*d = time.Duration(ms) * time.Millisecond
+		if err != nil || ms < 1 || ms > session.MaxTTL.Milliseconds() {
 			*d = -1
 		}
 	}}
