@@ -3,7 +3,7 @@ package main
 // idMutants break the rules on dated IDs, on tokens that do not verify, and on the numbers of restores.
 var idMutants = []mutant{
 	{"IDs: a forgotten ID counts as new", "store/session.TestADatedIDAppliesOnceThroughAnyDelaysMovesSnapshotsAndLosses", []edit{
-		{"store/session/store.go", "s.horizon.advance(s.now)", ""},
+		{"store/session/chores.go", "s.horizon.advance(s.now)", ""},
 	}},
 	{"IDs: a birth goes behind the horizon a second late", "store/session.TestAnIDIsTooLateFromTheInstantThatItsReplyIsForgotten", []edit{
 		{"store/session/horizon.go", "*time.Second <= now", "*time.Second < now"},

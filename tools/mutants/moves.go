@@ -66,10 +66,10 @@ var moveMutants = []mutant{
 		{"store/session/parcel.go", "r.deadline -= p.since", "r.deadline = (r.deadline - p.since).Truncate(time.Millisecond)"},
 	}},
 	{"an overdue session packed", "store/session.TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot", []edit{
-		{"store/session/parcel.go", "if r.expired(p.since) {", "if r.deadline = max(r.deadline, p.since+1); false {"},
+		{"store/session/parcel.go", "r.parse(t.at(at))", "r.parse(t.at(at))\nif r.deadline != 0 {\nr.deadline = max(r.deadline, p.since+1)\n}"},
 	}},
 	{"a frozen session expires in the source", "store/session.TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot", []edit{
-		{"store/session/store.go", " && !s.inTransit(s.deadlines.first().row)", ""},
+		{"store/session/chores.go", " && !s.inTransit(s.deadlines.first().row)", ""},
 	}},
 	{"anchors not judged", "TestATakeOverCannotSkipAHashSlotThatMovesBehindIt", []edit{
 		{"store/session/serves.go", "return Stale", "return OK"},

@@ -47,6 +47,8 @@ type block struct {
 
 const (
 	slabBytes = 128 << 10
+	// leastBlock divides the size of every block.
+	leastBlock = 16
 	// maxShared is the largest record that shares a slab. A larger one is allocated by itself.
 	maxShared = slabBytes / 4
 )

@@ -1,5 +1,7 @@
 package session
 
+import "example.com/muster/internal/store/offheap"
+
 // A slab's memory can be given back only when all of its blocks are free, so deleting
 // most records of one size would leave many slabs nearly empty. Compaction moves the
 // records of such a slab into the free blocks of others of the same size.
@@ -29,18 +31,20 @@ const (
 // Slices into the tables are invalid afterwards.
 func (s *Store) compact(bytes int) {
 	for s.compactionOwed += bytes; s.compactionOwed >= slabBytes; s.compactionOwed -= slabBytes {
-		s.sessions.compact()
-		s.reservations.compact()
+		s.effort[Compacting] += int64(s.sessions.compact() + s.reservations.compact())
 	}
 }
 
-// compact empties one slab, if the arena is fragmented.
-func (t *table) compact() {
+// compact empties one slab, if the arena is fragmented. It returns the weight of that work.
+func (t *table) compact() (work int) {
 	if a := &t.arena; a.surplus > max(leastSurplus, a.inUse/surplusShare) {
 		if i, ok := t.emptiestSlab(); ok {
+			const moveWeight = 256
+			work = int(a.slabs[i].used * (moveWeight + a.slabs[i].blockSize))
 			t.evacuate(i)
 		}
 	}
+	return work
 }
 
 // emptiestSlab returns the least used of the next few slabs that can be emptied. Such a
@@ -63,17 +67,36 @@ func (t *table) emptiestSlab() (emptiest uint32, ok bool) {
 
 // evacuate moves a slab's records elsewhere and gives it back.
 //
-// Blocks do not point to their cells. But every block that was ever used starts with a
-// key, and it is live exactly if the table's record of that key is in this block.
+// Blocks do not point to their cells, but each that is not free starts with its record's key.
 func (t *table) evacuate(i uint32) {
 	a := &t.arena
 	s, memory := a.slabs[i], a.memory[i]
 	a.unlist(a.classOf(&s), i)
-	for offset, left := uint32(0), s.used; left > 0; offset += s.blockSize {
-		p, found := t.find(keyOf(memory[offset : offset+s.blockSize]))
-		if found && t.cell(p).slab == i && t.cell(p).offset == offset {
+	var isFree [slabBytes / leastBlock / 64]uint64
+	for _, offset := range s.free {
+		isFree[offset/leastBlock/64] |= 1 << (offset / leastBlock % 64)
+	}
+	var keys [lookahead][]byte
+	var chains [lookahead]chain
+	for offset := uint32(0); offset < s.fresh; {
+		n := 0
+		for ; offset < s.fresh && n < lookahead; offset += s.blockSize {
+			if isFree[offset/leastBlock/64]&(1<<(offset/leastBlock%64)) == 0 {
+				keys[n], n = memory[offset:offset+s.blockSize], n+1
+				offheap.PrefetchAll(keys[n-1][:1])
+			}
+		}
+		for k := range n {
+			keys[k] = keyOf(keys[k])
+			chains[k] = t.chainOf(keys[k])
+		}
+		follow(chains[:n])
+		for _, key := range keys[:n] {
+			p, found := t.find(key)
+			if !found || t.cell(p).slab != i {
+				panic("session: a block that is in use belongs to no record")
+			}
 			*t.writableCell(p) = t.store(t.at(p))
-			left--
 		}
 	}
 	a.giveBack(i)

@@ -16,6 +16,7 @@
 //	store.go, run.go            the store, and how ops are performed in turn
 //	write.go, read.go           what they do; plain.go has Redis's own writes
 //	collection.go, verbs.go     hashes and lists, each of which is one value
+//	chores.go                   expiry, and the bounds on all work that no request waits for
 //	replies.go, replyindex.go   remembered replies, which make a write exactly-once
 //	replyid.go, once.go         the hash by which one is found, and what it keeps of a result
 //	horizon.go                  the births of forgotten IDs, by which a late repeat is refused

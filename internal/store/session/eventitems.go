@@ -134,7 +134,7 @@ func (s *Store) packEvents(p *parcel) (work int, done bool) {
 	for _, f := range s.selective.feeds {
 		pack := func(event []byte) {
 			p.add(appendEventItem(nil, itemSelectedEvent, 0, pairOf(f.name(), event)))
-			work += recordWeight + len(event)
+			work += s.recordWeight() + len(event)
 		}
 		if c := &f.consumers[0]; emptied && c.cursor < f.first {
 			pack(gapOf(f.first - c.cursor))

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"runtime"
 	"strconv"
 	"testing"
 	"time"
@@ -8,14 +9,16 @@ import (
 
 // A table that is copied as a whole when it grows or shrinks would stop all five voters at the same entry.
 func TestNoEntryAllocatesInProportionToTheStore(t *testing.T) {
-	const sessions, perEntry, most = 200_000, 100, 768 << 10
+	const sessions, perEntry, most = 100_000, 200, 512 << 10
 	s := New()
 	s.RaiseLevel(NewestLevel)
 	do(s, Op{Kind: Subscribe, Key: []byte("billing")})
 	check := func(what string, step func()) {
-		before := allocatedBytes()
+		var before, after runtime.MemStats // which are exact, as the runtime's metrics are not
+		runtime.ReadMemStats(&before)
 		step()
-		if n := allocatedBytes() - before; n > most {
+		runtime.ReadMemStats(&after)
+		if n := after.TotalAlloc - before.TotalAlloc; n > most {
 			t.Fatalf("%s allocated %d KiB among %d sessions", what, n>>10, s.sessions.len())
 		}
 	}

@@ -109,6 +109,7 @@ func TestAReplyFromAnEarlierBuildGoesInEveryParcel(t *testing.T) {
 	write := Op{Kind: Create, Key: []byte("b"), Owner: []byte("smf"), ID: []byte("1")}
 	first := do(source, write)
 	source.replies.at(0).hashSlotPlusOne = 0
+	source = reload(t, source)
 	if !source.RepliesLackHashSlots() {
 		t.Error("a move is not told to wait")
 	}

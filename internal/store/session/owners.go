@@ -19,8 +19,8 @@ const (
 	// MaxHeirs is among how many owners a fenced one's sessions may be shared.
 	MaxHeirs = 64
 
-	// takeOverWork is the weight of one step, give or take a session, and lookWeight that of reading a session's owner.
-	takeOverWork, lookWeight = 2 << 20, 128
+	// lookWeight is the weight of reading a session's owner.
+	lookWeight = 128
 	// From this feature level a step hands over one session while its events are about to outrun a consumer.
 	pacedTakeOversLevel = 6
 	// replayShare turns that weight into the nanoseconds that a replay takes. Counted whole, each take-over would bring on a snapshot.
@@ -207,11 +207,14 @@ func (s *Store) fenceOwner(op *Op, res *Result) Status {
 // bequeath hands over some of an owner's sessions, from a row on. The cursor is zero once it has seen the last row.
 // Sessions of one hash slot go to one heir, so that those which share a hash tag stay together.
 func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (cursor uint64, count int64) {
-	t, work := &s.sessions, 0
+	t, work, allowed := &s.sessions, 0, pageWeight
+	if s.level < AllowancesLevel {
+		allowed = fixedTakeOverWork
+	}
 	paced := s.level >= pacedTakeOversLevel && s.selective.isOutrun(s.now)
 	var saved Result
 	p, more := t.used.next(from)
-	for ; more && work < takeOverWork && !(paced && count > 0); p, more = t.used.next(p + 1) {
+	for ; more && work < allowed && !(paced && count > 0); p, more = t.used.next(p + 1) {
 		e, hashSlot, size := entry{row: p, found: true}, t.hashSlot(p), len(t.at(p))
 		e.parse(t.at(p))
 		work += lookWeight
@@ -219,10 +222,11 @@ func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (curs
 			e.owner, e.fence = heirs[hashSlot%len(heirs)], 0
 			s.save(&e, &saved)
 			s.compact(size)
-			count, work = count+1, work+recordWeight+size+s.selective.eventWeight()
+			count, work = count+1, work+s.recordWeight()+size+s.selective.eventWeight()
 		}
 	}
 	s.hiddenWork += int64(work / replayShare)
+	s.effort[TakingOver] += int64(work)
 	if more {
 		cursor = s.cursorTag() | uint64(p)
 	}

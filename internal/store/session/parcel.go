@@ -32,8 +32,8 @@ import (
 
 const (
 	pieceBytes = 256 << 10
-	// The weights of looking at a row, and of moving a record or a reply apart from its bytes.
-	rowWeight, recordWeight, replyWeight = 4, 512, 128
+	// replyWeight is that of moving a reply, apart from its bytes.
+	replyWeight = 128
 	// rowsPerLook bounds one search for a record to pack.
 	rowsPerLook = 4 << 10
 )
@@ -54,42 +54,46 @@ func (p *parcel) add(parts ...[]byte) {
 
 // packNext looks for the next record of a frozen hash slot, takes it out of its table,
 // and returns the weight of that work.
-func (s *Store) packNext(p *parcel) (work int) {
+func (s *Store) packNext(p *parcel, frozen *hashSlotSet) (work int) {
 	t, item := &s.sessions, uint64(itemSession)
 	if p.phase == packingReservations {
 		t, item = &s.reservations, itemReservation
 	}
-	for range rowsPerLook {
-		at, more := t.used.next(p.row)
-		if !more && p.phase == packingSessions {
-			for _, f := range s.selective.feeds {
-				f.swept = 0
-			}
-		} else if !more {
-			weight, done := s.packEvents(p)
-			work += weight
-			if !done {
-				break
-			}
+	next, looked, found := t.seek(p.row, frozen, rowsPerLook)
+	p.row, work = next, looked
+	if s.level < AllowancesLevel {
+		work *= 4
+	}
+	switch {
+	case found:
+		return work + s.packRecord(p, t, next-1, item)
+	case looked == rowsPerLook:
+		return work
+	case p.phase == packingSessions:
+		for _, f := range s.selective.feeds {
+			f.swept = 0
 		}
-		if !more {
-			p.phase, p.row = p.phase+1, 0
-			break
+	default:
+		weight, done := s.packEvents(p)
+		work += weight
+		if !done {
+			return work
 		}
-		p.row, work = at+1, work+rowWeight
-		if hashSlot := t.hashSlot(at); s.moves.ownership.Serves(hashSlot) || !p.move.Has(hashSlot) {
-			continue
-		}
-		var r record
-		r.parse(t.at(at))
-		work += recordWeight + len(t.at(at)) + s.indexingWork(t.at(at))
-		if r.expired(p.since) && t == &s.reservations {
-			t.remove(at) // its quarantine is over
-			break
-		} else if r.expired(p.since) {
-			s.expire(at) // a read may have found it absent, so it must not come back
-			break
-		}
+	}
+	p.phase, p.row = p.phase+1, 0
+	return work
+}
+
+func (s *Store) packRecord(p *parcel, t *table, at row, item uint64) (work int) {
+	var r record
+	r.parse(t.at(at))
+	work = s.recordWeight() + len(t.at(at)) + s.indexingWork(t.at(at))
+	switch {
+	case r.expired(p.since) && t == &s.reservations:
+		t.remove(at) // its quarantine is over
+	case r.expired(p.since):
+		s.expire(at) // a read may have found it absent, so it must not come back
+	default:
 		if r.deadline != 0 {
 			r.deadline -= p.since // at least a nanosecond, so never "no expiry"
 		}
@@ -97,7 +101,6 @@ func (s *Store) packNext(p *parcel) (work int) {
 		s.scratch = appendRecord(s.scratch[:0], &r)
 		p.add(binfmt.AppendNumbers(nil, item, uint64(len(s.scratch))), s.scratch)
 		s.removeRow(t, at)
-		break
 	}
 	return work
 }
@@ -194,14 +197,15 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 	return &Shipment{move: p.move, head: front.pieces, records: slices.Clone(p.pieces), replies: s.replies.clone(), held: s.held.clone(), since: p.since}
 }
 
-// Pieces returns the shipment's pieces, and a hash that names them. It reads every
-// reply that the group remembers, so it should not run on the store's goroutine.
+// Pieces returns the shipment's pieces, and a hash that names them. It reads two bytes for
+// each reply that the group remembers, so it should not run on the store's goroutine.
 func (sh *Shipment) Pieces() (pieces [][]byte, name []byte) {
 	var replies parcel
 	var item []byte
+	moving := hashSlotsOf(&sh.move, func(int) bool { return true })
 	for _, queue := range []*replyQueue{&sh.held.replies.replyQueue, &sh.replies} {
-		for i := range queue.len {
-			r, frozenAt := queue.at(i), sh.since
+		for r := range queue.mayBeIn(&moving) {
+			frozenAt := sh.since
 			if queue != &sh.replies || sh.held.keeps(r) {
 				frozenAt = 0 // so that it goes though its time is over
 			}
@@ -333,10 +337,10 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 			s.moves.tenures.arrive(p.move.Target, it.tenure, arrived)
 		case itemSession:
 			s.unpackRecord(&s.sessions, it.bytes)
-			work += recordWeight + s.indexingWork(it.bytes)
+			work += s.recordWeight() + s.indexingWork(it.bytes)
 		case itemReservation:
 			s.unpackRecord(&s.reservations, it.bytes)
-			work += recordWeight
+			work += s.recordWeight()
 		case itemReply:
 			s.unpackReply(it.reply)
 			work += replyWeight

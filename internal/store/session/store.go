@@ -6,19 +6,6 @@ import (
 	"example.com/muster/internal/store/witness"
 )
 
-// Bounds on the work of one Advance. Expired sessions and replies that it leaves
-// for a later call are already invisible to reads and writes.
-const (
-	expiriesPerAdvance = 1024
-	forgetsPerAdvance  = 4096
-	reclaimsPerAdvance = 4096
-)
-
-// forgetGrace is how long Advance waits before it drops expired replies. A whole second's
-// replies expire at once, and dropping them together would stall a busy group every
-// second. During the grace each write drops two, which normally leaves none for Advance.
-const forgetGrace = 2 * time.Second
-
 // endOfTime is where log time stops, after 146 years or at a lying leader's word, so that no deadline can overflow.
 const endOfTime = 1 << 62
 
@@ -58,14 +45,17 @@ type Store struct {
 	late int
 	// together is how many more writes follow a Guard that lists IDs.
 	together int
+	// overpaid is the weight of the expiries that this entry's writes have done beyond what they owed. Advance clears it.
+	overpaid int
 	// passing has the aliases that the Atomic op in progress passes on. It is nil between ops.
 	passing map[localAlias]bool
 	// reserving has those that the write in progress is to reserve. It is nil between ops.
 	reserving [][]byte
 
-	hiddenWork     int64  // not replicated; see HiddenWork
-	drainings      uint64 // not replicated; see Drainings
-	compactionOwed int    // bytes written or expired since the last step of compaction
+	effort         [Chores]int64 // not replicated; see Effort
+	hiddenWork     int64         // not replicated; see HiddenWork
+	drainings      uint64        // not replicated; see Drainings
+	compactionOwed int           // bytes written or expired since the last step of compaction
 
 	// Memory that ops reuse, so that they allocate nothing.
 	decoded      [lookahead]decodedOp
@@ -86,78 +76,6 @@ func New() *Store { return &Store{reservations: newReservations()} }
 
 // Now returns the log time.
 func (s *Store) Now() time.Duration { return s.now }
-
-// Advance moves log time forward, never back, and expires sessions. Call it
-// once for each entry, before the entry's writes.
-func (s *Store) Advance(to time.Duration) {
-	s.now = max(s.now, min(to, endOfTime))
-	s.horizon.advance(s.now)
-	before := s.sessions.bytes
-	s.stepMoves()
-	s.fireDue(&s.timers.relative, s.now)
-	s.expireDue(expiriesPerAdvance * KeyWeight)
-	s.endQuarantines(quarantinesPerAdvance)
-	s.feed.enforceLimit(s.now)
-	s.forgetReplies(s.now-forgetGrace, forgetsPerAdvance)
-	s.sessions.reclaim(reclaimsPerAdvance)
-	s.reservations.reclaim(reclaimsPerAdvance)
-	s.sessions.buildIndex(postingsPerAdvance)
-	s.compact(compactionPerAdvance + int(max(before-s.sessions.bytes, 0)))
-}
-
-// expireDue expires sessions whose time is over, until it has done work of some weight.
-func (s *Store) expireDue(weight int) {
-	for weight > 0 && s.deadlines.anyDue(s.now) && !s.inTransit(s.deadlines.first().row) {
-		weight -= KeyWeight + s.indexingWork(s.sessions.at(s.deadlines.first().row))
-		s.expire(s.deadlines.first().row)
-	}
-}
-
-// writesExpireLevel is the feature level from which writes pay for expiries.
-const writesExpireLevel = 6
-
-// payForExpiries precedes a write. An entry can set more TTLs than one Advance ends, so each pays for two.
-func (s *Store) payForExpiries(op *Op) {
-	if s.level < writesExpireLevel || !s.deadlines.anyDue(s.now) {
-		return
-	}
-	if op.Kind == Atomic {
-		for _, part := range op.Parts() {
-			s.payForExpiries(part)
-		}
-	} else if op.TTL > 0 && !op.Kind.Anchored() {
-		s.expireDue(1)
-		s.expireDue(1)
-	}
-}
-
-// NextExpiry returns the log time at which Advance next has a session to expire, a timer to fire, or a quarantine to end.
-// It is not in the future while Advance has a backlog, whether of sessions to
-// expire or of memory to free, so that the leader keeps calling it in an idle group.
-func (s *Store) NextExpiry() (time.Duration, bool) {
-	at, due := s.nextExpiry()
-	if q, found := s.reservations.tally.pools.firstQuarantine(); found && (!due || q.until < at) {
-		return q.until, true
-	}
-	return at, due
-}
-
-func (s *Store) nextExpiry() (time.Duration, bool) {
-	next := &s.deadlines
-	if next.len() == 0 || s.timers.relative.anyDue(next.first().at) {
-		next = &s.timers.relative
-	}
-	switch {
-	case s.restoration.Closed:
-		return 0, false // log time stands still
-	case next.anyDue(s.now):
-	case s.replies.overdue(s.now-forgetGrace, forgetsPerAdvance), s.sessions.unreclaimed() > reclaimsPerAdvance, s.moves.working():
-		return s.now, true
-	case next.len() == 0:
-		return 0, false
-	}
-	return next.first().at, true
-}
 
 // Counter returns the last version, fence or token that was given out.
 func (s *Store) Counter() uint64 { return s.counter }

@@ -107,8 +107,8 @@ func TestASnapshotKeepsNoCopyOfWhatItHasRead(t *testing.T) {
 	for p := range row(rows) {
 		tb.replace(p, appendRecord(nil, &record{key: key(int(p)), value: []byte("new")}))
 	}
-	if _, last := snap.next(); len(snap.retired) != pageSize || !bytes.Contains(last, []byte("old")) {
-		t.Errorf("it keeps %d old records, and its last is %q", len(snap.retired), last)
+	if _, last := snap.next(); snap.retired.len != pageSize || !bytes.Contains(last, []byte("old")) {
+		t.Errorf("it keeps %d old records, and its last is %q", snap.retired.len, last)
 	}
 }
 

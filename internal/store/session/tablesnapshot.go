@@ -27,7 +27,7 @@ type tableSnapshot struct {
 
 	// These belong to the table's goroutine.
 	epoch   uint32
-	retired []retiredBlock
+	retired list[retiredBlock]
 }
 
 type retiredBlock struct {
@@ -61,35 +61,39 @@ func lastReader(snapshots []*tableSnapshot, p row, epoch uint32) *tableSnapshot 
 // discard frees a block, or retires it if one of the snapshots may yet read it.
 func (t *table) discard(b retiredBlock, snapshots []*tableSnapshot) {
 	if reader := lastReader(snapshots, b.row, b.epoch); reader != nil {
-		reader.retired = append(reader.retired, b)
+		reader.retired.push(b)
 	} else {
 		t.arena.free(b.block)
 	}
 }
 
-// reclaim frees or passes on up to limit retired blocks of released snapshots, and
-// forgets the snapshots that have none left.
-func (t *table) reclaim(limit int) {
+// reclaim frees or passes on up to limit retired blocks of released snapshots, and forgets the snapshots
+// that have none left. A large block counts as several, since it empties its slab sooner. It returns the weight of that work.
+func (t *table) reclaim(limit int) (work int) {
+	const blockWeight = 128
 	for i := len(t.snapshots) - 1; i >= 0; i-- {
 		snap := t.snapshots[i]
 		if !snap.released.Load() {
 			continue
 		}
-		for ; len(snap.retired) > 0 && limit > 0; limit-- {
-			t.discard(snap.retired[len(snap.retired)-1], t.snapshots[:i])
-			snap.retired = snap.retired[:len(snap.retired)-1]
+		for snap.retired.len > 0 && work < limit*blockWeight {
+			b := *snap.retired.at(snap.retired.len - 1)
+			t.discard(b, t.snapshots[:i])
+			snap.retired.dropLast()
+			work += blockWeight * int(1+b.len/smallRecord)
 		}
-		if len(snap.retired) == 0 {
+		if snap.retired.len == 0 {
 			t.snapshots = slices.Delete(t.snapshots, i, i+1)
 		}
 	}
+	return work
 }
 
 // unreclaimed counts the retired blocks of released snapshots.
 func (t *table) unreclaimed() (blocks int) {
 	for _, snap := range t.snapshots {
 		if snap.released.Load() {
-			blocks += len(snap.retired)
+			blocks += snap.retired.len
 		}
 	}
 	return blocks

@@ -25,8 +25,6 @@ const (
 	// ShortestPeriod is the least time between a timer's repetitions.
 	ShortestPeriod = 10 * time.Millisecond
 
-	// timerWork is the weight of the timers that one entry fires on each clock, give or take a session.
-	timerWork = 1 << 20
 	// maxTimerBytes is more than a session's timers take.
 	maxTimerBytes = MaxTimers * (MaxTimerName + 64)
 )
@@ -165,27 +163,31 @@ func (s *Store) NextDate() (time.Duration, bool) {
 func DateOp(date time.Duration) *Op { return &Op{Kind: Date, TTL: date} }
 
 func (s *Store) date(op *Op, _ *Result) Status {
-	s.fireDue(&s.timers.absolute, min(op.TTL, MaxDate))
+	s.fireDue(&s.timers.absolute, min(op.TTL, MaxDate), ShortestPeriod) // which is the least time between two dates
 	return OK
 }
 
-// fireDue fires a bounded number of the timers that are due on one clock, the earliest first.
-func (s *Store) fireDue(clock *deadlines, now time.Duration) {
-	work := 0
-	for work < timerWork && clock.anyDue(now) && !s.inTransit(clock.first().row) {
+// fireDue fires some of the timers that are due on one clock, the earliest first.
+func (s *Store) fireDue(clock *deadlines, now, elapsed time.Duration) {
+	work, allowed := 0, s.allowance(fixedTimerWork, elapsed, clock, now)
+	for work < allowed && clock.anyDue(now) && !s.inTransit(clock.first().row) {
 		p := clock.first().row
 		var r record
 		r.parse(s.sessions.at(p))
-		weight, events := recordWeight+len(s.sessions.at(p))+s.indexingWork(s.sessions.at(p))+s.selective.eventWeight(), 0
+		weight, events := s.recordWeight()+len(s.sessions.at(p))+s.indexingWork(s.sessions.at(p))+s.selective.eventWeight(), 0
 		if !r.expired(s.now) {
 			events = s.fire(p, &r, clock == &s.timers.absolute, now)
 		}
 		if r.expired(s.now) {
+			if s.level >= AllowancesLevel {
+				work += s.expiryWeight(len(s.sessions.at(p)))
+			}
 			s.expire(p)
 		}
 		work += weight * max(events, 1)
 	}
 	s.hiddenWork += int64(work)
+	s.effort[FiringTimers] += int64(work)
 }
 
 // fireBeforeExpiry fires the relative timers that came due no later than their session's deadline.
