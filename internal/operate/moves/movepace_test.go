@@ -32,3 +32,22 @@ func TestAWaitForASlowGroupEarnsNoBurstOfOrders(t *testing.T) {
 		t.Error("[pace] the next order follows at once")
 	}
 }
+
+func TestOrdersThatTakeLongGrowToKeepTheRate(t *testing.T) {
+	const total = 100 << 20
+	for _, orderTakes := range []time.Duration{10 * time.Millisecond, 60 * time.Millisecond, 120 * time.Millisecond} {
+		p, now := movePacer{rate: leastRate}, time.Duration(0)
+		for moved := int64(0); moved < total; now += orderTakes {
+			now = p.next(now)
+			size := p.size(now)
+			if size > largestOrder || size > OrderBytes && orderTakes < timeAt(2*leastRate, OrderBytes) {
+				t.Fatalf("[small] an order that takes %v has %d bytes", orderTakes, size)
+			}
+			p.spend(now, OrderBytes)
+			moved += size
+		}
+		if want := timeAt(leastRate, total); (now - want).Abs() > 2*restingTime {
+			t.Errorf("[pace] with orders that take %v, it took %v; want about %v", orderTakes, now, want)
+		}
+	}
+}

@@ -32,18 +32,24 @@ func gather(ctx context.Context, m *moves.Mover, target int, hashSlots ...keyspa
 
 var aFew = keyspace.Range{Last: 99}
 
+// These groups take 90 ms over an order. That keeps up with the lower rate, and not with the higher.
 func TestOrdersAreSmallAndOneAtATimeInEachGroup(t *testing.T) {
-	admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
-		require.NoError(t, gather(f.T.Context(), m, 1, aFew, keyspace.Range{First: 16000, Last: 16099}))
-		for _, move := range f.Orders {
-			if keyspace.Count(move.HashSlots)*admintest.HashSlotBytes > moves.OrderBytes {
-				t.Errorf("[small] one order moves %v", move)
+	for rate, largest := range map[int64]int{256 << 10: moves.OrderBytes, 1 << 30: 4 * moves.OrderBytes} {
+		admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
+			m.Rate = rate
+			require.NoError(t, gather(f.T.Context(), m, 1, aFew, keyspace.Range{First: 16000, Last: 16099}))
+			most := 0
+			for _, move := range f.Orders {
+				most = max(most, keyspace.Count(move.HashSlots)*admintest.HashSlotBytes)
 			}
-		}
-		if got := f.Owners.Moved(); keyspace.Count(got) != 200 {
-			t.Errorf("the fleet has moved %v", got)
-		}
-	})
+			if most != largest {
+				t.Errorf("[small] at %d bytes a second the largest order moves %d bytes, want %d", rate, most, largest)
+			}
+			if got := f.Owners.Moved(); keyspace.Count(got) != 200 {
+				t.Errorf("the fleet has moved %v", got)
+			}
+		})
+	}
 }
 
 func TestAMoveIsNotFinishedUntilItsSourceHasDroppedTheParcel(t *testing.T) {

@@ -26,8 +26,8 @@ type transfer struct {
 	holding *keyspace.Holding
 	// sharedBytes is about what each hash slot held at lookedAt beyond what holding says, and sent is what has been moved since.
 	sharedBytes, sent int64
-	// ordered is about what the last order moved.
-	ordered int64
+	// allowed is what the pace allowed the last order, and ordered about what that moved.
+	allowed, ordered int64
 }
 
 // transfer carries out the transfers of some steps, which were planned from a map. After a failure
@@ -65,6 +65,7 @@ func (m *Mover) transfer(ctx context.Context, p *Plan, known keyspace.Map, steps
 		case <-due:
 			t := pending[next]
 			busy[t.Source], busy[t.Target] = true, true
+			t.allowed = pacer.size(time.Since(began))
 			pacer.spend(time.Since(began), OrderBytes)
 			go func(known keyspace.Map) {
 				hashSlots, err := m.moveSome(ctx, t, known)
@@ -73,7 +74,7 @@ func (m *Mover) transfer(ctx context.Context, p *Plan, known keyspace.Map, steps
 		case o := <-outcomes:
 			delete(busy, o.Source)
 			delete(busy, o.Target)
-			pacer.spend(time.Since(began), max(o.ordered-OrderBytes, 0))
+			pacer.overspend(max(o.ordered-o.allowed, 0))
 			if len(o.HashSlots) == 0 {
 				pending = slices.DeleteFunc(pending, func(t *transfer) bool { return t == o.transfer })
 			}
@@ -128,13 +129,13 @@ func (t *transfer) bytesIn(hashSlots ...keyspace.Range) int64 {
 	return t.holding.BytesIn(hashSlots...) + t.sharedBytes*int64(keyspace.Count(hashSlots))
 }
 
-// nextCount returns how many of the first hash slots come nearest to OrderBytes, and at least one.
+// nextCount returns how many of the first hash slots come nearest to what is allowed, and at least one.
 func (t *transfer) nextCount() (count int) {
 	var total int64
 	for _, r := range t.HashSlots {
 		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
 			size := t.bytesIn(keyspace.Range{First: hashSlot, Last: hashSlot})
-			if count > 0 && total+size/2 > OrderBytes {
+			if count > 0 && total+size/2 > t.allowed {
 				return count
 			}
 			count, total = count+1, total+size
