@@ -64,7 +64,7 @@ func (p *movePacer) spend(now time.Duration, bytes int64) {
 
 // overspend accounts for bytes that an earlier order has moved beyond its size.
 func (p *movePacer) overspend(bytes int64) {
-	p.earliest += time.Duration(float64(timeAt(p.rate, bytes))*movingTime.Seconds()/movingCycle.Seconds())
+	p.earliest += time.Duration(float64(timeAt(p.rate, bytes)) * movingTime.Seconds() / movingCycle.Seconds())
 }
 
 func withoutRests(t time.Duration) time.Duration {

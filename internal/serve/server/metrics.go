@@ -65,6 +65,7 @@ func (v *view) Collect(to chan<- prometheus.Metric) {
 	v.collectUpkeep(e)
 	v.collectProtocol(e)
 	v.collectMachine(e)
+	v.longTurns.collect(e)
 }
 
 func (v *view) collectStanding(e exporter) {

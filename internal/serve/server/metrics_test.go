@@ -63,6 +63,9 @@ func TestALeaderExportsEveryMetricThatAnAlertUses(t *testing.T) {
 	if !(sample(scrape, `muster_private_memory_bytes\{.*\}`) > 0 && sample(scrape, `process_cpu_seconds_total`) >= 0) {
 		t.Errorf("the process's memory or processor time is missing from:\n%s", scrape)
 	}
+	if !(sample(scrape, `muster_longest_turn_seconds\{cause="voter".*\}`) > 0) {
+		t.Errorf("no turn is timed in:\n%s", scrape)
+	}
 	promtool(t, scrape, "check", "metrics")
 }
 

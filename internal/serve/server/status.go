@@ -30,6 +30,7 @@ type view struct {
 	clients   frontend.Stats
 	peers     peer.Stats
 	timings   timings
+	longTurns longTurns
 	bootKey   ed25519.PrivateKey
 	ownership *keyspace.Ownership
 
@@ -40,7 +41,7 @@ type view struct {
 
 // look takes a view. It runs on the loop.
 func (s *server) look() *view {
-	v := &view{voter: s.voter.Counters(), peers: s.peers.Stats(), timings: s.timings.clone()}
+	v := &view{voter: s.voter.Counters(), peers: s.peers.Stats(), timings: s.timings.clone(), longTurns: s.longTurns.clone()}
 	v.bootKey = s.voter.Key()
 	if !s.isWitness() {
 		v.clients = s.clients.Stats()
