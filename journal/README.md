@@ -21,6 +21,7 @@ and for [each series of runs](runs).
 - [udsf](udsf.md): A gateway for Nudsf
 
 ## A voter
+- [bounded-turns](bounded-turns.md): No turn of the loop does unbounded work
 - [forgetting-entries](forgetting-entries.md): A voter forgets the entries that every member has stored
 - [log-writes](log-writes.md): How the log reaches the disk
 - [memory](memory.md): Making `max_store_mib` bound real memory

@@ -113,6 +113,10 @@ func (s *Store) prefetch(ops []decodedOp) []chain {
 	for i := range ops {
 		if op := &ops[i].op; len(op.ID) > 0 {
 			ops[i].id = s.replyIDOf(op)
+		}
+	}
+	for i := range ops { // apart from the hashing, since only requests that are close together overlap their walks of the page tables
+		if len(ops[i].op.ID) > 0 {
 			s.replies.prefetch(ops[i].id)
 		}
 	}
