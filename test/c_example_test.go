@@ -10,7 +10,6 @@ import (
 	"io"
 	"net"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,7 +23,7 @@ import (
 // arrives, and its second is frozen. Nothing else writes meanwhile, so the versions
 // are consecutive exactly if each write was applied once.
 func TestTheCExampleWritesExactlyOnceAcrossFailovers(t *testing.T) {
-	program := compileCExample(t)
+	program := rigtest.CompileWithHiredis(t, "../examples/c/session.c")
 	g := newGroup(t, fleet.Settings{})
 	// An election or a timeout takes the example away from the proxy that is to lose the reply.
 	run := 0
@@ -75,16 +74,6 @@ func (g *group) runCExample(program, key string) error {
 		t.Fatalf("the session is %v after version %d: %v", got, version, err)
 	}
 	return nil
-}
-
-func compileCExample(t *testing.T) string {
-	cc := rigtest.Need(t, "cc", "gcc")
-	if exec.Command(cc, "-fsyntax-only", "-include", "hiredis/hiredis.h", "-xc", "/dev/null").Run() != nil {
-		rigtest.Skip(t, fmt.Errorf("hiredis is missing: install libhiredis-dev"))
-	}
-	program := filepath.Join(t.TempDir(), "session")
-	rigtest.Output(t, exec.Command(cc, "-Wall", "-Wextra", "-Werror", "../examples/c/session.c", "-lhiredis", "-o", program))
-	return program
 }
 
 // loseReply returns an address that passes one connection on to a voter. In place

@@ -21,6 +21,8 @@ const (
 	loanTime = 5 * time.Second
 	// idleTime is how long a consumer outlasts its last READ, and the last connection that has yet to acknowledge a page.
 	idleTime = time.Minute
+	// maxConsumers is more than a group can have. It matters in an outage, when a name that does not exist is not found out.
+	maxConsumers = 256
 )
 
 // A family is EVENTS or EXPIRED.
@@ -60,7 +62,7 @@ type page struct {
 	acknowledged context.CancelFunc
 }
 
-// consumer returns the one with a name, which it starts if need be.
+// consumer returns the one with a name, which it starts if need be, or nil if there are too many.
 func (s *Server) consumer(name consumerName, prefix string) *consumer {
 	all := &s.consumers
 	all.mu.Lock()
@@ -70,6 +72,8 @@ func (s *Server) consumer(name consumerName, prefix string) *consumer {
 		return k
 	} else if k != nil {
 		k.stop()
+	} else if len(all.byName) >= maxConsumers {
+		return nil
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	k := &consumer{offers: make(chan *page), stop: stop, ended: make(chan struct{}), losses: losses, idle: time.AfterFunc(idleTime, stop)}
@@ -164,6 +168,9 @@ func (f family) read(c *conn, args [][]byte) []byte {
 		return c.conclude(nil, c.unlessAbandoned(client.ErrUnavailable))
 	}
 	k := c.server.consumer(f.named(c, args[1]), c.server.cfg.Databases[c.database])
+	if k == nil {
+		return failure("ERR this proxy is reading too many consumers")
+	}
 	select {
 	case p := <-k.offers:
 		p.borrower <- c
