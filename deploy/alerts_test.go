@@ -248,7 +248,7 @@ func TestAnInterruptedRestorePagesAndIsNotReady(t *testing.T) {
 	stock := goredis.New(c)
 	defer stock.Close()
 	for i := range 40 { // so that loading takes a moment
-		must(t, stock.Set(t.Context(), fmt.Sprint(i), make([]byte, 1<<20), 0).Err())
+		must(t, stock.Set(t.Context(), fmt.Sprint(i), rigtest.Noise(1<<20), 0).Err())
 	}
 	folder := filepath.Join(w.Root, "backup")
 	w.MustRun("backup", "--to", folder)

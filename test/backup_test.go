@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,7 +57,12 @@ func (s *site) restart(processes ...*rig.Process) {
 
 const bulkValueBytes = 64 << 10
 
-func bulkValue(i int) string { return strings.Repeat(fmt.Sprintf("%08d", i), bulkValueBytes/8) }
+// bulkValue has nothing in common with another, so they take as long to store as their size suggests.
+func bulkValue(i int) string {
+	value := make([]byte, bulkValueBytes)
+	_, _ = rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}).Read(value)
+	return string(value)
+}
 
 // fill writes enough that a backup or a restore takes many pieces.
 func (s *site) fill(keys int) {
