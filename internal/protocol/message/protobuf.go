@@ -27,6 +27,9 @@ func appendRaft(buf []byte, m *pb.Message) []byte {
 		buf = appendNumber(buf, fieldTo+byte(i), n)
 	}
 	for _, e := range m.Entries {
+		if e == nil { // the library takes that for an empty one
+			e = &pb.Entry{}
+		}
 		var room [4 * (1 + binary.MaxVarintLen64)]byte
 		head := appendNumber(appendNumber(appendNumber(room[:0], entryType, e.Type), entryTerm, e.Term), entryIndex, e.Index)
 		if e.Data != nil {
