@@ -54,15 +54,14 @@ type conn struct {
 	turn     turn
 
 	// The group's mutex guards these.
-	socket    *socket // nil until it is connected
-	inFlight  callList
-	classes   classCounts         // see throttle.go
-	interim   interim             // see raw.go
-	backlog   backlog             // see backlog.go
-	spacing   spacing             // see spacing.go
-	attendant *coalesce.Attendant // as the poller has it
-	deadline  deadline            // see deadline.go
-	silence   time.Duration       // for which calls have been in flight with no input, as the watchdog counts
+	socket   *socket // nil until it is connected
+	inFlight callList
+	classes  classCounts   // see throttle.go
+	interim  interim       // see raw.go
+	backlog  backlog       // see backlog.go
+	spacing  spacing       // see spacing.go
+	deadline deadline      // see deadline.go
+	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
 	// lostSince says whether the group may have lost IDs since each of some other continuities. See doubt.go.
 	lostSince map[doubt]bool
 	inNoEra   bool // its voter was, when it gave the continuity
@@ -163,12 +162,7 @@ func (c *conn) nextBatch(batch []byte, grace time.Duration) ([]byte, remainder) 
 	if g.queue.len > 0 {
 		c.spacing.noteSend(now)
 	}
-	if a := g.regular.attendant; a != c.attendant {
-		attended := coalesce.Attend(c.socket.raw(), a)
-		if attended {
-			c.attendant = a
-		}
-	}
+	coalesce.Attend(c.socket.raw(), g.regular.attendant, c.inFlight.len+g.queue.len >= busyInFlight)
 	g.flusher = nil
 	c.noteLogTime(false)
 	for c.inFlight.len < maxInFlight {

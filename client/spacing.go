@@ -16,7 +16,7 @@ const (
 	// The gap between two sends is one part in gapShare of what an answer takes beyond quickAnswer, up to longestGap.
 	quickAnswer, gapShare, longestGap = 2 * time.Millisecond, 3, 4 * time.Millisecond
 	// A call that is in a hurry waits for one part in hurryShare of that.
-	hurryShare = 4
+	hurryShare = 2
 	// fullBatch is so many calls that their packet is a small part of their cost.
 	fullBatch = 16
 	// flushGrace is how long a pipeline has to send its calls itself, once they are due.
@@ -131,6 +131,9 @@ type regular struct {
 	attendant *coalesce.Attendant
 	lead      int
 }
+
+// From so many calls in flight, a regular reads its own replies even in a process that is quiet.
+const busyInFlight = 8
 
 // longestLead bounds how many calls of others it takes to replace the regular.
 const longestLead = 32

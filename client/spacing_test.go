@@ -14,7 +14,7 @@ func TestOnlyABusyConnectionToASlowLeaderHoldsItsCalls(t *testing.T) {
 		want                        time.Duration
 	}{
 		"a busy connection":           {8 * ms, ms, 1, 5, false, 2 * ms},
-		"a call in a hurry":           {8 * ms, 0, 1, 5, true, ms / 2},
+		"a call in a hurry":           {8 * ms, 0, 1, 5, true, ms},
 		"a leader that is far behind": {time.Second, ms, 1, 5, false, longestGap},
 		"a lone call":                 {8 * ms, ms, 1, 0, false, 0},
 		"the second call of a pair":   {8 * ms, 10 * ms, 1, 1, false, 0},

@@ -18,14 +18,17 @@ type offer struct {
 	until  time.Duration
 }
 
-// Attend gives a connection that is being served an Attendant, or none if that is nil. It reports whether it could.
-func Attend(nc net.Conn, a *Attendant) bool {
+// Attend gives a connection an Attendant, or none if that is nil. It does nothing until the connection is being served.
+// A quiet process reads input at once unless the connection is busy, since the Attendant may be asleep or have other work.
+func Attend(nc net.Conn, a *Attendant, busy bool) {
 	c, adopted := nc.(*conn)
-	if !adopted || c.reader.Load() == nil {
-		return false
+	if !adopted {
+		return
 	}
-	c.reader.Load().attendant.Store(a)
-	return true
+	if r := c.reader.Load(); r != nil && (r.attendant.Load() != a || r.busy.Load() != busy) {
+		r.attendant.Store(a)
+		r.busy.Store(busy)
+	}
 }
 
 // Look offers Attendants the input that has come since the last turn, so that they need not wait for the end of a pause.
@@ -48,14 +51,12 @@ func (p *Poller) Look() {
 }
 
 // offer leaves a reader's input to its Attendant, or to the Poller's next turn. p.mu must be held.
-//
-// A quiet process reads short input at once, since the Attendant may be asleep or have other work.
 func (p *Poller) offer(r *reader, now time.Duration) {
 	if r.offeredUntil.Load() != 0 {
 		return
 	}
 	a, until := r.attendant.Load(), now
-	attended := a != nil && (p.pausing.Load() || r.heavy.Load())
+	attended := a != nil && (p.pausing.Load() || r.busy.Load())
 	if attended {
 		until += attendantPatience
 	}

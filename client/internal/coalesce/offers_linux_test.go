@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"example.com/muster/internal/lab/require"
 )
 
 func TestInputIsReadWhetherOrNotItsAttendantComes(t *testing.T) {
@@ -22,7 +20,6 @@ func TestInputIsReadWhetherOrNotItsAttendantComes(t *testing.T) {
 		return err
 	})
 	a := &Attendant{Wake: wake}
-	require.Eventually(t, time.Minute, "the connection is served", func() bool { return Attend(near, a) })
 	var comes atomic.Bool
 	go func() {
 		for {
@@ -38,6 +35,7 @@ func TestInputIsReadWhetherOrNotItsAttendantComes(t *testing.T) {
 	}()
 	for attended := 0; attended < 50; {
 		comes.Store(!comes.Load())
+		Attend(near, a, attended%2 == 0)
 		near.Write([]byte("?"))
 		p.Look()
 		if by := <-echoes; by == a {

@@ -39,7 +39,7 @@ func (a *Alarm) Stop() {
 func (*Poller) Look() {}
 
 // Attend cannot, so nothing is ever offered.
-func Attend(net.Conn, *Attendant) bool { return false }
+func Attend(net.Conn, *Attendant, bool) {}
 
 type reader struct{}
 

@@ -20,6 +20,7 @@ type reader struct {
 	heavy atomic.Bool   // the last input was not short
 
 	attendant    atomic.Pointer[Attendant]
+	busy         atomic.Bool  // see Attend
 	offeredUntil atomic.Int64 // a reading of clock, or zero if no input is on offer
 
 	mu    sync.Mutex // held while take runs
