@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
+	"example.com/muster/internal/store/cacheline"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -65,6 +66,8 @@ type call struct {
 	hurried bool
 	// reusesReply is set if its reply is not wanted once it has been recycled.
 	reusesReply bool
+	// readAtOnce is set if it is not wanted once its flight has landed.
+	readAtOnce  bool
 	replyBuffer []byte
 
 	// abandonedIn is set if its caller has left while it was in flight. It then cannot be
@@ -80,8 +83,9 @@ const maxIdleCommand = 64 << 10
 var idleCalls = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
 
 // newCall begins a command. The first argument after its name routes it.
-func newCall(words []any) *call {
-	c := idleCalls.Get().(*call)
+func newCall(words []any) *call { return idleCalls.Get().(*call).begin(words) }
+
+func (c *call) begin(words []any) *call {
 	c.add(words[:2]...)
 	end := len(c.body) - len("\r\n")
 	c.key = c.body[end-len(words[1].(string)) : end]
@@ -106,11 +110,32 @@ func (c *call) name() string {
 }
 
 func (c *call) recycle() {
-	if c.abandonedIn == nil && cap(c.body) <= maxIdleCommand {
-		*c = call{command: command{body: c.body[:0]}, done: c.done, replyBuffer: c.replyBuffer, write: c.write}
+	reusable := c.reset()
+	if reusable {
 		idleCalls.Put(c)
 	}
 }
+
+// reset reports whether the call may be used again.
+func (c *call) reset() bool {
+	if c.abandonedIn != nil || cap(c.body) > maxIdleCommand {
+		return false
+	}
+	body, done, replyBuffer, write := c.body[:0], c.done, c.replyBuffer, c.write
+	*c = call{}
+	c.body, c.done, c.replyBuffer, c.write = body, done, replyBuffer, write
+	return true
+}
+
+// prefetch is for a call that is about to be used, and may be nil. A call waits for milliseconds at each stage, and so leaves the cache.
+func (c *call) prefetch() {
+	if c != nil {
+		cacheline.Prefetch(c)
+	}
+}
+
+// prefetchBody does the same for the first so many bytes of the room for its command.
+func (c *call) prefetchBody(bytes int) { cacheline.PrefetchAll(c.body[:min(bytes, cap(c.body))]) }
 
 // keep copies a reply out of the socket's buffer.
 func (c *call) keep(reply []byte, reader *coalesce.Attendant) []byte {
@@ -144,6 +169,8 @@ func (c *call) take(a *arrival, t *turn) {
 	var reply []byte
 	switch {
 	case a.err != nil:
+	case lands && c.readAtOnce:
+		reply = a.reply
 	case lands:
 		reply = c.keep(a.reply, t.reader)
 	default:

@@ -37,5 +37,11 @@ func appendBulk[T string | []byte](buf []byte, word T) []byte {
 }
 
 func appendHeader(buf []byte, kind byte, n int) []byte {
+	switch {
+	case n < 10:
+		return append(buf, kind, '0'+byte(n), '\r', '\n')
+	case n < 100:
+		return append(buf, kind, '0'+byte(n/10), '0'+byte(n%10), '\r', '\n')
+	}
 	return append(strconv.AppendInt(append(buf, kind), int64(n), 10), '\r', '\n')
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
+	"example.com/muster/internal/store/cacheline"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -154,6 +155,7 @@ func (c *conn) nextBatch(batch []byte, grace time.Duration) ([]byte, remainder) 
 	if g.conn != c {
 		return batch, disused
 	}
+	g.queue.first.prefetch()
 	now, wall := clocks()
 	held := c.holds(now, grace)
 	if held {
@@ -172,6 +174,10 @@ func (c *conn) nextBatch(batch []byte, grace time.Duration) ([]byte, remainder) 
 		call := c.nextCall(now)
 		if call == nil {
 			break
+		}
+		if next := g.queue.first; next != nil { // which has been prefetched
+			next.prefetchBody(len(next.body))
+			next.next.prefetch()
 		}
 		call.expires = min(call.expires, call.began+c.patience-g.uncounted(call, wall, now))
 		if now >= call.expires {
@@ -280,6 +286,10 @@ func (c *conn) match(arrivals []arrival, now time.Duration) {
 			continue
 		}
 		a.call = c.inFlight.remove(c.inFlight.first)
+		c.inFlight.first.prefetch()
+		if f := a.call.flight; f != nil {
+			cacheline.Prefetch(f)
+		}
 		verdict := judge(true, a.err)
 		a.verdict = verdict
 		if i == len(arrivals)-1 {

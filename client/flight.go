@@ -39,6 +39,7 @@ func (f *flight) launch(effect effect, call *call, t *turn) {
 	if effect != judging {
 		f.tell = c.callHook(f.ctx, call)
 	}
+	call.readAtOnce = call.readAtOnce && c.options.Hook == nil // see arrive
 	admitted := c.begin(f.ctx, &f.course, effect)
 	if !admitted {
 		f.err = ErrOverloaded

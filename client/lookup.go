@@ -57,7 +57,7 @@ func (l *aliasRead) begin(then sequel, t *turn) {
 		l.try(key, t)
 	}
 	call := newCall([]any{"ALIAS.GET", l.alias})
-	call.reusesReply = true
+	call.readAtOnce = true
 	l.step(l.steps, &l.resolve, l).launch(harmless, call, t)
 }
 

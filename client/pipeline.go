@@ -30,10 +30,11 @@ type Pipeline[T any] struct {
 	turn    turn
 	watcher watcher
 	// attendant reads the replies of the connections on which this pipeline makes most calls.
-	attendant *coalesce.Attendant
-	idle      []*task[T]
-	taken     []*task[T] // from ended or its own reading; those before next have been given out
-	next      int
+	attendant     *coalesce.Attendant
+	idle          []*task[T]
+	reads, writes spareCalls
+	taken         []*task[T] // from ended or its own reading; those before next have been given out
+	next          int
 
 	mu    sync.Mutex
 	ended []*task[T]
@@ -58,7 +59,7 @@ func (s *Store[T]) Pipeline() *Pipeline[T] {
 
 // Get begins a call like [Store.Get].
 func (p *Pipeline[T]) Get(ctx context.Context, tag uint64, key string) {
-	p.newTask(ctx, tag).begin(harmless, newCall([]any{"SESSION.DESCRIBE", key}))
+	p.newTask(ctx, tag).begin(harmless, p.reads.take(shortCommand).begin([]any{"SESSION.DESCRIBE", key}))
 }
 
 // Lookup begins a call like [Store.Lookup].
@@ -86,7 +87,7 @@ func (p *Pipeline[T]) Update(ctx context.Context, tag uint64, key string, fence 
 
 // Handover begins a call like [Store.Handover].
 func (p *Pipeline[T]) Handover(ctx context.Context, tag uint64, key string, fence int64, owner string, options ...Option) {
-	p.write(ctx, tag, newCall([]any{"SESSION.HANDOVER", key, fence, owner}), key, options)
+	p.write(ctx, tag, p.writes.take(shortCommand).begin([]any{"SESSION.HANDOVER", key, fence, owner}), key, options)
 }
 
 // HandoverWith begins a call like [Store.HandoverWith].
@@ -96,27 +97,29 @@ func (p *Pipeline[T]) HandoverWith(ctx context.Context, tag uint64, key string, 
 
 // Patch begins a call like [Store.Patch].
 func (p *Pipeline[T]) Patch(ctx context.Context, tag uint64, key string, fence int64, options ...Option) {
-	p.write(ctx, tag, newCall([]any{"SESSION.PATCH", key, fence}), key, options)
+	p.write(ctx, tag, p.writes.take(shortCommand).begin([]any{"SESSION.PATCH", key, fence}), key, options)
 }
 
 // Touch begins a call like [Store.Touch].
 func (p *Pipeline[T]) Touch(ctx context.Context, tag uint64, key string, fence int64, ttl time.Duration) {
-	p.write(ctx, tag, newCall([]any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}), key, nil)
+	p.write(ctx, tag, p.writes.take(shortCommand).begin([]any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}), key, nil)
 }
 
 // Delete begins a call like [Store.Delete].
 func (p *Pipeline[T]) Delete(ctx context.Context, tag uint64, key string, fence int64, options ...Option) {
-	p.write(ctx, tag, newCall([]any{"SESSION.DELETE", key, fence}), key, options)
+	p.write(ctx, tag, p.writes.take(shortCommand).begin([]any{"SESSION.DELETE", key, fence}), key, options)
 }
 
 func (p *Pipeline[T]) writeValue(ctx context.Context, tag uint64, args []any, key string, value T, options []Option) {
-	call, err := p.store.callWithValue(args, key, value)
+	encoded, err := p.store.encode(key, value)
 	if err != nil {
 		k := p.newTask(ctx, tag)
 		k.err = err
 		k.landed(&k.flight, nil)
 		return
 	}
+	call := p.writes.take(shortCommand + len(encoded)).begin(args)
+	call.add(encoded)
 	p.write(ctx, tag, call, key, options)
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strings"
 	"time"
 
 	"example.com/muster/internal/serve/replies"
@@ -115,7 +116,11 @@ func (f *fields) stamp() Stamp { return Stamp{Version: f.number(), Fence: f.numb
 func (f *fields) description() (info Info, value []byte) {
 	key, value := f.bytes(), f.bytes()
 	// The key, owner, tags and aliases are parts of one string, which saves an allocation for each.
-	labels := string(key) + string(f.rest)
+	var joined strings.Builder
+	joined.Grow(len(key) + len(f.rest))
+	joined.Write(key)
+	joined.Write(f.rest)
+	labels := joined.String()
 	label := func() string {
 		b := f.bytes()
 		end := max(len(labels)-len(f.rest)-len("\r\n"), 0)

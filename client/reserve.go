@@ -34,7 +34,7 @@ func (m *method) ask(reservations []*reservation, then sequel, t *turn) {
 	}
 	for i, r := range reservations {
 		q, call := &requests[i], r.call()
-		q.asking, q.reservation, call.reusesReply, call.hurried = a, r, true, true
+		q.asking, q.reservation, call.readAtOnce, call.hurried = a, r, true, true
 		m.step(m.steps, &q.flight, q).launch(minor, call, t)
 	}
 }

@@ -159,19 +159,19 @@ func (s *Store[T]) Delete(ctx context.Context, key string, fence int64, options 
 
 func (s *Store[T]) writeValue(ctx context.Context, args []any, value T, options []Option) (Stamp, error) {
 	key := args[1].(string)
-	call, err := s.callWithValue(args, key, value)
+	encoded, err := s.encode(key, value)
 	if err != nil {
 		return Stamp{}, err
 	}
+	call := newCall(args)
+	call.add(encoded)
 	return s.write(ctx, call, key, options)
 }
 
-func (s *Store[T]) callWithValue(args []any, key string, value T) (*call, error) {
+func (s *Store[T]) encode(key string, value T) ([]byte, error) {
 	encoded, err := s.codec.Encode(value)
 	if err != nil {
 		return nil, fmt.Errorf("muster: encoding the value of %q: %w", key, err)
 	}
-	call := newCall(args)
-	call.add(encoded)
-	return call, nil
+	return encoded, nil
 }

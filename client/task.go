@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"example.com/muster/internal/store/cacheline"
 )
 
 // A task is one call of a Pipeline. As a rule that is its own flight. One that takes several steps leaves the last one's outcome there.
@@ -19,6 +21,9 @@ type task[T any] struct {
 func (p *Pipeline[T]) newTask(ctx context.Context, tag uint64) (k *task[T]) {
 	if last := len(p.idle) - 1; last >= 0 {
 		k, p.idle = p.idle[last], p.idle[:last]
+		if last > 0 {
+			cacheline.Prefetch(p.idle[last-1])
+		}
 	} else {
 		k = &task[T]{pipeline: p}
 		k.client, k.then, k.watcher = p.store.client, k, &p.watcher
@@ -29,7 +34,14 @@ func (p *Pipeline[T]) newTask(ctx context.Context, tag uint64) (k *task[T]) {
 }
 
 func (k *task[T]) recycle() {
-	k.course.recycle()
+	switch {
+	case k.call == nil || k.lookup != nil:
+		k.course.recycle()
+	case k.writes:
+		k.pipeline.writes.put(k.call)
+	default:
+		k.pipeline.reads.put(k.call)
+	}
 	k.course, k.ctx, k.writes, k.lookup = course{}, nil, false, nil
 	if p := k.pipeline; len(p.idle) < maxInFlight {
 		p.idle = append(p.idle, k)
@@ -85,4 +97,41 @@ func (k *task[T]) conclude() (o Outcome[T]) {
 		_ = k.client.losses.report(k.ctx, o.Err)
 	}
 	return o
+}
+
+// spareCalls are a pipeline's own, so that the next is known and can be prefetched. Those of reads stay small.
+type spareCalls []*call
+
+// A pipeline keeps so many of each kind, with so many bytes in their buffers. The process shares the others.
+const mostSpareCalls, largestSpareCall = 512, 4 << 10
+
+// shortCommand is about the length of one without its value.
+const shortCommand = 64
+
+// take also prefetches the next, for a command of about the same length.
+func (s *spareCalls) take(length int) *call {
+	last := len(*s) - 1
+	if last < 0 {
+		return idleCalls.Get().(*call)
+	}
+	c := (*s)[last]
+	(*s)[last], *s = nil, (*s)[:last]
+	if last > 0 {
+		(*s)[last-1].prefetchBody(length)
+	}
+	if last > 1 {
+		(*s)[last-2].prefetch()
+	}
+	return c
+}
+
+func (s *spareCalls) put(c *call) {
+	if len(*s) == mostSpareCalls || cap(c.body)+cap(c.replyBuffer) > largestSpareCall {
+		c.recycle()
+		return
+	}
+	reusable := c.reset()
+	if reusable {
+		*s = append(*s, c)
+	}
 }

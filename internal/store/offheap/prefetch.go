@@ -1,13 +1,9 @@
 package offheap
 
-import "unsafe"
+import "example.com/muster/internal/store/cacheline"
 
-// Prefetch asks the processor to load a value into its cache, and does not wait for that. It has no other effect.
-func Prefetch[T any](value *T) { prefetch(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+// Prefetch is [cacheline.Prefetch].
+func Prefetch[T any](value *T) { cacheline.Prefetch(value) }
 
-// PrefetchAll does the same for some items, which may be in memory that has been freed.
-func PrefetchAll[T any](items []T) {
-	if len(items) > 0 {
-		prefetch(unsafe.Pointer(unsafe.SliceData(items)), uintptr(len(items))*unsafe.Sizeof(items[0]))
-	}
-}
+// PrefetchAll is [cacheline.PrefetchAll].
+func PrefetchAll[T any](items []T) { cacheline.PrefetchAll(items) }
