@@ -52,10 +52,12 @@ type share struct {
 // admit counts a call as in progress, if there is room. It returns how many then are, or 0 if there is none.
 //
 // It counts the call before it judges it, or calls that arrive together could all take the last place.
-func (a *admission) admit(s *share) int64 {
+func (a *admission) admit(s *share) int64 { return a.admitWithin(s, a.bound.Load()) }
+
+func (a *admission) admitWithin(s *share, bound int64) int64 {
 	all := a.count(s)
 	need := s.calls.Load() - 1 + all - 1
-	if all > 1 && need >= a.bound.Load() && (need >= a.maxCalls || !s.stalled.Load()) {
+	if all > 1 && need >= bound && (need >= a.maxCalls || !s.stalled.Load()) {
 		a.release(s)
 		a.refusals.Add(1)
 		return 0

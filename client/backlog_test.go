@@ -60,3 +60,17 @@ func TestNewCallsPassThoseThatAnOverloadHasHeldBack(t *testing.T) {
 		t.Errorf("it sent %d old calls and %d new", old, fresh)
 	}
 }
+
+func TestAStandingQueueDoesNotShutOutEmergencyCalls(t *testing.T) {
+	c := newThrottled()
+	client := c.group.client
+	client.admission.bound.Store(client.admission.lowerBound())
+	admitted := func(p Priority) bool {
+		return client.begin(WithPriority(t.Context(), p), &course{call: newCall([]any{"GET", "k"})}, harmless)
+	}
+	for admitted(PriorityExisting) {
+	}
+	if !admitted(PriorityEmergency) {
+		t.Errorf("it was refused behind %d calls", client.Stats().Calls)
+	}
+}

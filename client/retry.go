@@ -111,10 +111,6 @@ func (c *Client) pursue(ctx context.Context, r *course) {
 // begin reports whether there is room for a call. If so, its place must later be released.
 func (c *Client) begin(ctx context.Context, r *course, effect effect) bool {
 	r.group = c.fleet.owners[r.call.hashSlot].Load()
-	places := c.admission.admit(&r.group.share)
-	if places == 0 {
-		return false
-	}
 	if effect.writes() {
 		r.call.began, r.call.aging.wallBegan = clocks()
 	} else {
@@ -123,7 +119,10 @@ func (c *Client) begin(ctx context.Context, r *course, effect effect) bool {
 	r.call.effect, r.call.expires = effect, r.call.began+patience
 	r.call.terms = c.termsOf(ctx, r.call)
 	c.inheritDoubt(r.call)
-	return true
+	if r.call.terms.class == PriorityEmergency { // the calls that have lowered the bound are not in its way
+		return c.admission.admitWithin(&r.group.share, c.admission.maxCalls) > 0
+	}
+	return c.admission.admit(&r.group.share) > 0
 }
 
 // followOwner moves a call to the group that has its hash slot now.
