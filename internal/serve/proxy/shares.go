@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +35,7 @@ type claim struct {
 type room struct {
 	mu     sync.Mutex
 	claims []claim
+	usual  [2]claim // saves allocating those
 	late   bool
 	// A request on several hash slots charges each to its own group's share.
 	shareOf map[int]*bound
@@ -45,21 +45,31 @@ type room struct {
 // roomFor puts the late groups first, so that a request holds no other's share while it waits for theirs.
 func (s *Server) roomFor(hashSlots []int, cost int64) *room {
 	need := &room{perPart: cost / int64(len(hashSlots))}
+	need.claims = need.usual[:0]
 	if len(hashSlots) > 1 {
 		need.shareOf = map[int]*bound{}
 	}
-	amounts, late := map[int]int64{}, map[int]bool{}
+	type use struct {
+		group  int
+		amount int64
+		late   bool
+	}
+	uses := make([]use, 0, 4) // in the order of their groups
 	for _, hashSlot := range hashSlots {
 		group, isLate := s.cfg.Fleet.GroupOf(hashSlot)
-		amounts[group], late[group] = amounts[group]+need.perPart, isLate
+		i, known := slices.BinarySearchFunc(uses, group, func(u use, group int) int { return u.group - group })
+		if !known {
+			uses = slices.Insert(uses, i, use{group: group})
+		}
+		uses[i].amount, uses[i].late = uses[i].amount+need.perPart, isLate
 		if need.shareOf != nil {
 			need.shareOf[hashSlot] = s.shares.of(group)
 		}
 	}
-	var timely []claim
+	timely := make([]claim, 0, 4)
 	var allLate int64
-	for _, group := range slices.Sorted(maps.Keys(amounts)) {
-		if c := (claim{s.shares.of(group), min(amounts[group], groupWork)}); late[group] {
+	for _, u := range uses {
+		if c := (claim{s.shares.of(u.group), min(u.amount, groupWork)}); u.late {
 			need.claims, need.late, allLate = append(need.claims, c), true, allLate+c.amount
 		} else {
 			timely = append(timely, c)
