@@ -33,11 +33,16 @@ type exchange struct {
 	handedIn, isOrdered bool
 	trims               bool // a result may have more than its reply needs
 	reads, writes       int  // commands
-	guessed             [][]byte
+
+	// These go there and back sooner. See guess.go.
+	guesses       []guess
+	guessText     []byte
+	guessesInMail bool
 
 	// These come back. The results mean nothing if there is a refusal.
 	results      session.Results
 	refusal      *voter.Refusal
+	done         bool
 	wasWithdrawn bool
 	overran      bool // results are missing, since the connection's copies reached maxOverrun
 	position     history.Position
@@ -79,8 +84,8 @@ func (s *Service) takeIn(b *burst) {
 	} else {
 		b.line.unordered.Join(&b.request)
 	}
-	if len(b.guessed) > 0 {
-		s.sendGuesses(b)
+	if len(b.guesses) > 0 {
+		s.makeGuesses(b)
 	}
 	s.home.cfg.Backend.Submit(&b.request)
 }
@@ -93,11 +98,10 @@ func (b *burst) Answer(res *session.Result) {
 		return
 	}
 	if b.trims {
-		b.results.Keep(res, b.trim)
-	} else {
-		b.results.Keep(res, nil)
+		res = b.trim(*res)
 	}
-	size := b.results.All[len(b.results.All)-1].Size()
+	b.results.Keep(res)
+	size := res.Size()
 	b.copied, l.copied = b.copied+size, l.copied+size
 }
 
@@ -106,7 +110,7 @@ func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
 	to := b.line.service
 	home := to.home
 	b.line.copied -= b.copied
-	b.refusal, b.wasWithdrawn = refusal, b.request.Withdrawn()
+	b.done, b.refusal, b.wasWithdrawn = true, refusal, b.request.Withdrawn()
 	if refusal != nil && b.isOrdered {
 		b.request.WithdrawLater()
 	} else if refusal == nil && !b.wasWithdrawn {

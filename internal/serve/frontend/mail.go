@@ -8,7 +8,9 @@ import (
 // mail is what other threads have left for one. Each kind keeps its order.
 type mail struct {
 	// bursts are requests if this is the voter's thread, and otherwise results.
-	bursts  []*burst
+	bursts []*burst
+	// guessed are bursts whose guesses are ready.
+	guessed []*burst
 	errands []func()
 }
 
@@ -21,6 +23,12 @@ type mailbox struct {
 func (m *mailbox) put(b *burst) {
 	m.mu.Lock()
 	m.bursts = append(m.bursts, b)
+	m.mu.Unlock()
+}
+
+func (m *mailbox) putGuesses(b *burst) {
+	m.mu.Lock()
+	m.guessed = append(m.guessed, b)
 	m.mu.Unlock()
 }
 
@@ -46,6 +54,7 @@ func (s *Service) collect() {
 	got.errands, m.errands = m.errands, got.errands[:0]
 	if s.isPorter() {
 		got.bursts, m.bursts = m.bursts, got.bursts[:0]
+		got.guessed, m.guessed = m.guessed, got.guessed[:0]
 	}
 	m.mu.Unlock()
 	s.catchUp()
@@ -59,6 +68,10 @@ func (s *Service) collect() {
 		s.takeInMail()
 		return
 	}
+	for _, b := range got.guessed {
+		b.sendGuesses()
+	}
+	clear(got.guessed)
 	for _, b := range got.bursts {
 		b.takeBack()
 		s.leave()

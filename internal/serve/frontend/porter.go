@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 //	view.go       what a porter needs to know of the voter for an ordinary command
 //	visit.go      how it finds out anything else
 //	tally.go      how the threads keep to one budget
+//	handover.go   how a connection passes between them
 //
 // A connection is accepted at home, and returns there when the voter is quiet or no longer leads. See journal/porters.md.
 
@@ -38,7 +38,7 @@ type common struct {
 
 	// These are under that lock.
 	porters, owedRings []*Service
-	spreads            bool
+	working            []*Service  // the first of the porters
 	routes             *routes.Map // of which the porters have been told
 
 	view           atomic.Pointer[view] // nil until there is a porter
@@ -55,14 +55,10 @@ type porter struct {
 	hasMailed bool // so the voter needs a turn
 	// countedAt is when it last counted its unread input.
 	countedAt time.Duration
+	nextMoves time.Duration // see handOn
 	// Other threads read these: its connections, with those on their way to it, and the bytes that wait on the paused ones.
 	carried, unread atomic.Int64
 }
-
-const (
-	// maxMoves bounds the connections that leave a thread in one turn, and moveStep is the time until it tries again.
-	maxMoves, moveStep = 64, 10 * time.Millisecond
-)
 
 func (s *Service) isPorter() bool { return s != s.home }
 
@@ -87,8 +83,8 @@ func (s *Service) AddPorters(own Loop, lock sync.Locker, loops []Loop) []*Servic
 	return s.porters
 }
 
-// Spread says whether the porters are to have the connections that send requests, for as long as the voter leads.
-func (s *Service) Spread(on bool) { s.spreads = on }
+// Spread says how many porters are to have the connections that send requests, for as long as the voter leads.
+func (s *Service) Spread(porters int) { s.working = s.porters[:min(porters, len(s.porters))] }
 
 // Turn is a porter's work at the end of each turn of its loop. It returns when
 // the next is needed, which is no later than wake, and whether this one had input.
@@ -97,7 +93,7 @@ func (s *Service) Turn(wake time.Duration) (_ time.Duration, hasRead bool) {
 	s.ResumeWaiting()
 	now := s.now()
 	wake = s.AnswerMoveWaits(now, s.AnswerLeaderWaits(now, s.endOwnTurn(now, wake)))
-	wake = s.wakeForWaiting(now, s.sendHome(now, wake))
+	wake = s.wakeForWaiting(now, s.handOn(now, wake))
 	s.leave()
 	hasRead = s.load.interval.read > 0
 	s.report(now)
@@ -141,84 +137,4 @@ func (s *Service) allUnreadInput() int {
 		bytes += int(p.unread.Load())
 	}
 	return bytes
-}
-
-// noteActive takes a connection that has sent a request.
-func (s *Service) noteActive(c *Conn) {
-	if !s.isPorter() && s.spreads && !c.leaving {
-		c.leaving, s.leaving = true, append(s.leaving, c)
-	}
-}
-
-// handOut gives the active connections to the porters that have the fewest. Their requests may still be with the voter.
-func (s *Service) handOut() {
-	n := min(len(s.leaving), maxMoves)
-	for _, c := range s.leaving[:n] {
-		c.leaving = false
-		if s.view.Load().spreads && !slices.ContainsFunc(c.bursts, func(b *burst) bool { return !b.handedIn }) {
-			s.move(c, slices.MinFunc(s.porters, func(a, b *Service) int { return cmp.Compare(a.carried.Load(), b.carried.Load()) }))
-		}
-	}
-	s.leaving = slices.Delete(s.leaving, 0, n)
-}
-
-// sendHome returns the connections that await nothing, unless the porters are still wanted.
-func (s *Service) sendHome(now, wake time.Duration) time.Duration {
-	if s.seen.spreads || len(s.conns) == 0 {
-		return wake
-	}
-	tried := 0
-	for c := range s.conns {
-		if len(c.bursts) == 0 && tried < maxMoves {
-			tried++
-			s.move(c, s.home)
-		}
-	}
-	return min(wake, now+moveStep)
-}
-
-// move hands a connection to another thread, unless something here still waits for it.
-// What it is charged stays as it is, since every thread's totals include the others'.
-func (s *Service) move(c *Conn, to *Service) {
-	if c.ending || c.lastUntil != 0 || c.deadlock.found || c.order.spent || s.exception.isUsedBy(c) || c.used[loopTime] != 0 {
-		return
-	}
-	s.visit()
-	released := s.loop.Release(c.wire)
-	if !released {
-		return
-	}
-	a, users := c.account, s.users
-	_, refused := s.refused[c]
-	if c.wait.paused {
-		a.waiting = slices.DeleteFunc(a.waiting, func(other *Conn) bool { return other == c })
-	}
-	s.forget(c)
-	c.line.service = to
-	to.carried.Add(1)
-	to.post(func() {
-		c.service, c.account, c.wait.nextTurn = to, to.accountOf(a.name), 0
-		to.conns[c] = struct{}{}
-		to.loop.Receive(c.wire)
-		if refused {
-			to.refused[c] = struct{}{}
-		}
-		if c.wait.paused {
-			at, _ := slices.BinarySearchFunc(c.account.waiting, c, func(a, b *Conn) int { return cmp.Compare(a.wait.since, b.wait.since) })
-			c.enterQueue(at)
-		}
-		if users != to.users {
-			to.adoptUsers()
-			c.applyUsers()
-		}
-	})
-}
-
-// forget takes a connection that has closed or is moving from this thread's.
-func (s *Service) forget(c *Conn) {
-	delete(s.conns, c)
-	delete(s.refused, c)
-	if s.isPorter() {
-		s.carried.Add(-1)
-	}
 }

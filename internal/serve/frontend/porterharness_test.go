@@ -13,7 +13,7 @@ type mode string
 const (
 	atHome   mode = "at home"
 	byPorter mode = "by porters"
-	restless mode = "by porters that hand them back in every other turn"
+	restless mode = "by a number of porters that keeps changing"
 )
 
 var testMode mode
@@ -62,7 +62,7 @@ func (l *thread) run(f func()) {
 		l.pending = false
 		l.service.collect()
 		if l.service.isPorter() {
-			l.service.sendHome(0, 0)
+			l.service.moveSome()
 		}
 	}
 	l.service.leave()
@@ -83,7 +83,7 @@ func addPorters(s *Service) {
 	for i, p := range s.AddPorters(&thread{service: s}, noLock{}, threads) {
 		threads[i].(*thread).service = p
 	}
-	s.Spread(true)
+	s.Spread(len(threads))
 }
 
 // onThread calls f as the loop that has w's connection would.
@@ -108,7 +108,7 @@ func (s *Service) onEach(f func(*Service)) {
 func (s *Service) endTurns(now, wake time.Duration) time.Duration {
 	home := s.home
 	if testMode == restless {
-		home.Spread(home.turn%4 < 2)
+		home.Spread([...]int{2, 1, 0, 0, 1, 2}[home.turn%6])
 	}
 	home.publishView()
 	for c := range home.conns {

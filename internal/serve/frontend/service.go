@@ -202,8 +202,9 @@ type Service struct {
 	load       load // see overload.go
 
 	// Only one command is parsed at a time, so its memory can be shared.
-	words [][]byte
-	call  *resp.Call
+	words   [][]byte
+	call    *resp.Call
+	trimmed session.Result // see trim
 }
 
 // NewService returns a service with no connections.
@@ -254,6 +255,7 @@ func (s *Service) Accept(wire Wire) *Conn {
 	c := &Conn{service: s, wire: wire, line: &line{service: s}}
 	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
 	s.conns[c], s.all[c] = struct{}{}, struct{}{}
+	s.carried.Add(1)
 	c.join(s.accountOf(nobody))
 	c.logInAtOnce()
 	s.limitUnauthenticated(c.opened, 0)

@@ -14,9 +14,10 @@ type trimming struct {
 	ops, values int
 }
 
-// trim clears the fields of the next result that its reply will not need.
-func (b *burst) trim(res *session.Result) {
-	t := &b.trimming
+// trim returns the next result without the fields that its reply will not need. That is valid until the next call.
+func (b *burst) trim(whole session.Result) *session.Result {
+	t, res := &b.trimming, &b.line.service.home.trimmed
+	*res = whole
 	a := &b.pending[t.command]
 	if a.command.Traits&resp.OpPerKey != 0 && a.command.Kind == session.Get {
 		res.Owner, res.Labels = nil, nil
@@ -28,4 +29,5 @@ func (b *burst) trim(res *session.Result) {
 	if t.ops == int(a.ops) {
 		t.command, t.ops, t.values = t.command+1, 0, 0
 	}
+	return res
 }

@@ -17,8 +17,8 @@ type view struct {
 	at                       time.Duration
 	load                     load
 	credentials              *credentials
-	// spreads says that the porters are to keep their connections.
-	spreads bool
+	// working are the porters that are to have connections.
+	working []*Service
 }
 
 // credentials are replaced whenever the users or the keys of tickets change.
@@ -34,9 +34,11 @@ func (s *Service) publishView() {
 		leads: s.cfg.Backend.Leads(), roomy: s.isRoomy(), holdsLarge: store.HoldsLarge(), level: store.Level(), ownership: store.Ownership(),
 		date: s.cfg.Wall(), at: s.cfg.Backend.Now(), load: s.load, credentials: s.credentials,
 	}
-	v.spreads = v.leads && s.spreads
+	if v.leads {
+		v.working = s.working
+	}
 	s.view.Store(v)
-	if old == nil || old.spreads != v.spreads || old.credentials != v.credentials || old.ownership != v.ownership || s.routes != s.cfg.Routes() {
+	if old == nil || len(old.working) != len(v.working) || old.credentials != v.credentials || old.ownership != v.ownership || s.routes != s.cfg.Routes() {
 		s.owedRings, s.routes = append(s.owedRings[:0], s.porters...), s.cfg.Routes()
 	}
 	for _, p := range s.owedRings {

@@ -30,14 +30,14 @@ func (s *server) reviewPorters(now time.Duration) {
 	for _, l := range p.loops {
 		worked += l.Worked()
 	}
-	spreads := p.judge.Review(now, worked, loop.CPUTime(), s.voter.Leads())
+	wanted := p.judge.Review(now, worked, loop.CPUTime(), s.voter.Leads())
 	if isRestless() {
-		spreads = s.voter.Leads() && now/restlessEvery%3 != 0
+		wanted = [...]int{0, 1, 2, 1}[now/restlessEvery%4]
 	}
-	if spreads && p.loops == nil {
+	if wanted > 0 && p.loops == nil && s.voter.Leads() {
 		s.startPorters()
 	}
-	s.clients.Spread(spreads && !p.failed)
+	s.clients.Spread(wanted)
 }
 
 func (s *server) startPorters() {

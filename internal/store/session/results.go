@@ -10,13 +10,10 @@ type Results struct {
 	elements [][]byte
 }
 
-// Keep appends a copy of a result, without the fields that trim clears. That may be nil.
-func (rs *Results) Keep(res *Result, trim func(*Result)) {
+// Keep appends a copy of a result.
+func (rs *Results) Keep(res *Result) {
 	rs.All = append(rs.All, *res)
 	kept := &rs.All[len(rs.All)-1]
-	if trim != nil {
-		trim(kept)
-	}
 	rs.detach(&kept.Session)
 	kept.Page, kept.Elements = copyInto(&rs.pages, kept.Page), copyInto(&rs.elements, kept.Elements)
 	for i := range kept.Page {

@@ -36,7 +36,7 @@ func TestKeptResultsShareNoMemoryWithTheStore(t *testing.T) {
 		for i := range 100 {
 			memory := value(i)
 			res := resultIn(memory)
-			kept.Keep(res, nil)
+			kept.Keep(res)
 			clear(memory)
 			clear(res.Page)
 			clear(res.Elements)
@@ -47,7 +47,7 @@ func TestKeptResultsShareNoMemoryWithTheStore(t *testing.T) {
 			}
 		}
 	}
-	if kept.Keep(&Result{}, nil); !reflect.DeepEqual(kept.All[100], Result{}) {
+	if kept.Keep(&Result{}); !reflect.DeepEqual(kept.All[100], Result{}) {
 		t.Errorf("an empty result has become %+v", kept.All[100])
 	}
 }
@@ -57,7 +57,7 @@ func BenchmarkKeepingAResult(b *testing.B) {
 	res := &Result{Session: Session{Key: make([]byte, 24), Owner: make([]byte, 8), Value: make([]byte, 1024)}}
 	b.ReportAllocs()
 	for b.Loop() {
-		if kept.Keep(res, nil); len(kept.All) == 100 {
+		if kept.Keep(res); len(kept.All) == 100 {
 			kept.Reset()
 		}
 	}
