@@ -3,6 +3,8 @@ package frontend
 import (
 	"slices"
 	"sync"
+
+	"example.com/muster/internal/store/offheap"
 )
 
 // mail is what other threads have left for one. Each kind keeps its order.
@@ -72,7 +74,8 @@ func (s *Service) collect() {
 		b.sendGuesses()
 	}
 	clear(got.guessed)
-	for _, b := range got.bursts {
+	for i, b := range got.bursts {
+		prefetchAfter(got.bursts, i, func(next *burst) { offheap.Prefetch(next.conn) })
 		b.takeBack()
 		s.leave()
 	}
@@ -88,10 +91,23 @@ func (s *Service) takeInMail() {
 	m.mu.Lock()
 	got.bursts, m.bursts = m.bursts, got.bursts[:0]
 	m.mu.Unlock()
-	for _, b := range got.bursts {
+	for i, b := range got.bursts {
+		prefetchAfter(got.bursts, i, func(next *burst) { offheap.Prefetch(next.line) })
 		s.takeIn(b)
 	}
 	clear(got.bursts)
+}
+
+// prefetchAfter begins to fetch the bursts that follow the ith, which another core wrote last. With a command or two
+// in each, waiting for them one by one took the voter's thread as long as applying them.
+func prefetchAfter(bursts []*burst, i int, more func(*burst)) {
+	if i+4 < len(bursts) {
+		offheap.Prefetch(bursts[i+4])
+	}
+	if i+2 < len(bursts) {
+		bursts[i+2].results.Prefetch()
+		more(bursts[i+2])
+	}
 }
 
 // tell has a function called on c's thread, unless c has closed by then. If that is this one, it is called at once.

@@ -6,6 +6,9 @@ import "golang.org/x/sys/unix"
 // be in the processor's cache when the kernel copies it.
 const encryptSize = 128 << 10
 
+// maxRecord is the most data that one TLS record holds.
+const maxRecord = 16 << 10
+
 // flush writes the turn's output, or has the crew do so.
 func (l *Loop) flush() {
 	l.endLoans()
@@ -62,6 +65,7 @@ func (c *Conn) write(o *output) error {
 		if err := c.socket.outlet.flush(); err != nil || len(data) == 0 {
 			return err
 		}
+		c.socket.outlet.atOnce.Store(len(data) <= maxRecord)
 		n, err := c.tls.Write(data[:min(len(data), encryptSize)])
 		o.take(n)
 		if err != nil {

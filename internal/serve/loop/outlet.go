@@ -16,12 +16,18 @@ type outlet struct {
 	open      bool         // once it is not, fd may be another client's
 	encrypted buffer       // what TLS has written, and the kernel has yet to take
 	bytes     atomic.Int64 // the length of encrypted
+	// atOnce says that the next record is a write's only one, so that it need not be copied to wait for others.
+	atOnce atomic.Bool
 }
 
 // queue adds to what flush will send.
 func (o *outlet) queue(p []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if atOnce := o.atOnce.Swap(false); atOnce && o.open && o.encrypted.len() == 0 {
+		n, _ := rawSend(o.fd, p) // flush will meet any error again
+		p = p[n:]
+	}
 	if o.open {
 		o.encrypted.data = append(o.encrypted.data, p...)
 		o.bytes.Store(int64(o.encrypted.len()))

@@ -12,7 +12,7 @@ import (
 // loop reaches into them. No limit rests on that: what has not been freed stays charged (see records.go). If a release
 // of Go renames the fields, the loop goes without, and TestIdleConnectionsKeepLittleOfTheirLargestCommand fails.
 
-// tlsBuffers points to a tls.Conn's input buffers. It is zero if there are none. It may be used only once Read has run dry.
+// tlsBuffers points to a tls.Conn's input buffers. It is zero if there are none. They may be freed only once Read has run dry.
 type tlsBuffers struct {
 	records   *bytes.Buffer // has the part of a record that has come
 	handshake *bytes.Buffer // has the part of a handshake message that has come
@@ -41,9 +41,14 @@ func fieldOf[T any](conn *tls.Conn, name string) *T {
 	return (*T)(unsafe.Pointer(field.UnsafeAddr()))
 }
 
+// areEmpty is false if that cannot be told.
+func (b *tlsBuffers) areEmpty() bool {
+	return b.records != nil && b.records.Len()+b.handshake.Len()+b.decrypted.Len() == 0
+}
+
 // spare returns the capacity that shrinking would free. Buffers that hold part of a record are about to be filled.
 func (b *tlsBuffers) spare() int {
-	if b.records == nil || b.records.Len()+b.handshake.Len()+b.decrypted.Len() > 0 {
+	if !b.areEmpty() {
 		return 0
 	}
 	if capacity := b.records.Cap() + b.handshake.Cap(); capacity > 2*smallBuffer {

@@ -1,5 +1,7 @@
 package session
 
+import "example.com/muster/internal/store/offheap"
+
 // Results keeps copies of results, for answers that cannot be given yet. The zero value is empty and ready for use.
 //
 // When one of its buffers grows, the earlier copies go on pointing into the old one.
@@ -22,6 +24,12 @@ func (rs *Results) Keep(res *Result) {
 	for i, element := range kept.Elements {
 		kept.Elements[i] = copyInto(&rs.bytes, element)
 	}
+}
+
+// Prefetch begins to fetch the memory of the first copies, whether or not they have been made.
+func (rs *Results) Prefetch() {
+	offheap.PrefetchAll(rs.All[:min(cap(rs.All), 2)])
+	offheap.PrefetchAll(rs.bytes[:min(cap(rs.bytes), max(len(rs.bytes), 256), 1<<10)])
 }
 
 // Size returns how many bytes a copy of the result takes.
