@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"testing"
@@ -18,9 +19,16 @@ const (
 
 var testMode mode
 
-// TestMain runs every test in each mode.
+// TestMain runs every test in each mode. Benchmarks and fuzzers run once.
 func TestMain(m *testing.M) {
-	for _, testMode = range []mode{atHome, byPorter, restless} {
+	modes := []mode{atHome, byPorter, restless}
+	flag.Parse()
+	flag.Visit(func(f *flag.Flag) {
+		if f.Name == "test.bench" || f.Name == "test.fuzz" || f.Name == "test.fuzzworker" || f.Name == "test.list" {
+			modes = modes[:1]
+		}
+	})
+	for _, testMode = range modes {
 		if code := m.Run(); code != 0 {
 			fmt.Println("that was with connections served", testMode)
 			os.Exit(code)
