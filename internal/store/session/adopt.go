@@ -165,22 +165,21 @@ func (ms *moves) keep(k *keyspace.Keep) keyspace.Stage {
 	return keyspace.Frozen
 }
 
-// Holding returns the group's account of its hash slots. It looks at every session.
+// Holding returns the group's account of its hash slots.
 func (s *Store) Holding(group int) *keyspace.Holding {
 	ms := &s.moves
 	h := &keyspace.Holding{Group: group, Deed: ms.deed, Sessions: map[int]int{}, Bytes: map[int]int64{}, Events: s.feed.events.len}
 	if ms.ownership != nil {
 		h.Moved, h.Moves = ms.ownership.Map.Moved(), slices.Clone(ms.ownership.Frozen)
 	}
-	for at, more := s.sessions.used.next(0); more; at, more = s.sessions.used.next(at + 1) {
-		hashSlot := s.sessions.hashSlot(at)
-		h.Sessions[hashSlot]++
-		var r record
-		r.parse(s.sessions.at(at))
-		h.Bytes[hashSlot] += int64(len(s.sessions.at(at))) + indexEntryBytes + pageBytes/pageSize + postingsBytes(r.key, r.labels)
-	}
-	for at, more := s.reservations.used.next(0); more; at, more = s.reservations.used.next(at + 1) {
-		h.Bytes[s.reservations.hashSlot(at)] += int64(len(s.reservations.at(at))) + indexEntryBytes + pageBytes/pageSize
+	for hashSlot := range keyspace.HashSlots {
+		sessions, reservations := s.sessions.shares.of(hashSlot), s.reservations.shares.of(hashSlot)
+		if sessions.records > 0 {
+			h.Sessions[hashSlot] = int(sessions.records)
+		}
+		if records := int64(sessions.records + reservations.records); records > 0 {
+			h.Bytes[hashSlot] = sessions.bytes + reservations.bytes + records*(indexEntryBytes+pageBytes/pageSize) + int64(sessions.postings)*postingBytes
+		}
 	}
 	for _, p := range ms.outgoing {
 		for _, piece := range p.pieces {

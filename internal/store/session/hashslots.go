@@ -41,3 +41,29 @@ func (t *table) seek(from row, set *hashSlotSet, limit int) (next row, looked in
 	}
 	return next, looked, false
 }
+
+// shares has what a table holds in each hash slot, so that planning a move looks at no record.
+// It is in blocks, of which a small table has few.
+type shares [keyspace.HashSlots / sharesPerBlock]*[sharesPerBlock]share
+
+const sharesPerBlock = 64
+
+type share struct {
+	records, postings int32
+	bytes             int64
+}
+
+func (all *shares) of(hashSlot int) share {
+	if block := all[hashSlot/sharesPerBlock]; block != nil {
+		return block[hashSlot%sharesPerBlock]
+	}
+	return share{}
+}
+
+func (all *shares) add(hashSlot int, more share) {
+	if all[hashSlot/sharesPerBlock] == nil {
+		all[hashSlot/sharesPerBlock] = new([sharesPerBlock]share)
+	}
+	sh := &all[hashSlot/sharesPerBlock][hashSlot%sharesPerBlock]
+	*sh = share{sh.records + more.records, sh.postings + more.postings, sh.bytes + more.bytes}
+}

@@ -97,7 +97,10 @@ func (s *shard) likelyRow(hash uint32) row {
 	return noRow
 }
 
-func (c *chain) prefetchRecord() { offheap.PrefetchAll(c.record[:min(len(c.record), smallRecord)]) }
+func (c *chain) prefetchRecord() { prefetchRecord(c.record) }
+
+// prefetchRecord leaves the end of a long one to the processor, which follows a copy by itself.
+func prefetchRecord(encoded []byte) { offheap.PrefetchAll(encoded[:min(len(encoded), smallRecord)]) }
 
 // prefetch asks for the memory that some ops will need, and returns a chain for each.
 func (s *Store) prefetch(ops []decodedOp) []chain {
@@ -136,4 +139,4 @@ func (b *Batch) prefetch() {
 }
 
 // prefetch asks for the op's value, which decoding has passed over.
-func (d *decodedOp) prefetch() { offheap.PrefetchAll(d.op.Value[:min(len(d.op.Value), smallRecord)]) }
+func (d *decodedOp) prefetch() { prefetchRecord(d.op.Value) }

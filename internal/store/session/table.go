@@ -21,6 +21,7 @@ type table struct {
 	used      rowSet
 	arena     arena
 	tally     tally
+	shares    shares
 	tags      tagIndex
 
 	count, pagesInUse int
@@ -86,16 +87,21 @@ func (t *table) insert(p row, encoded []byte) {
 	t.pages[p/pageSize].count++
 	t.count++
 	t.tally.add(encoded, +1)
-	t.reindex(p, nil, encoded)
+	t.shares.add(t.hashSlot(p), share{1, t.reindex(p, nil, encoded), int64(len(encoded))})
 	t.account(uint32(len(encoded)), +1)
 }
 
 // replace copies a record over the one with the same key.
 func (t *table) replace(p row, encoded []byte) {
-	if old := t.at(p); t.tally.ofReservations || !bytes.Equal(labelsOf(old), labelsOf(encoded)) {
+	old := t.at(p)
+	growth := share{bytes: int64(len(encoded) - len(old))}
+	if t.tally.ofReservations || !bytes.Equal(labelsOf(old), labelsOf(encoded)) {
 		t.tally.add(old, -1)
 		t.tally.add(encoded, +1)
-		t.reindex(p, old, encoded)
+		growth.postings = t.reindex(p, old, encoded)
+	}
+	if growth != (share{}) {
+		t.shares.add(keyspace.HashSlot(keyOf(encoded)), growth) // which is quicker than to miss the cache in hashSlots
 	}
 	c := t.writableCell(p)
 	t.account(c.len, -1)
@@ -115,7 +121,7 @@ func (t *table) remove(p row) {
 	t.used.remove(p)
 	t.count--
 	t.tally.add(c.in(t.arena.memory), -1)
-	t.reindex(p, c.in(t.arena.memory), nil)
+	t.shares.add(keyspace.HashSlot(keyOf(t.at(p))), share{-1, t.reindex(p, t.at(p), nil), -int64(c.len)})
 	t.account(c.len, -1)
 	t.discard(retiredBlock{*c, p}, t.snapshots)
 	*c = cell{}

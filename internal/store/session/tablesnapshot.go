@@ -108,6 +108,9 @@ func (snap *tableSnapshot) next() (row, []byte) {
 			snap.passed.Store(uint32(p))
 		}
 		if pg := &snap.pages[p/pageSize]; pg.cells != nil && pg.cells[p%pageSize].len > 0 {
+			if ahead := p%pageSize + recordsAhead; ahead < pageSize && pg.cells[ahead].len > 0 {
+				prefetchRecord(pg.cells[ahead].in(snap.memory))
+			}
 			return p, pg.cells[p%pageSize].in(snap.memory)
 		}
 	}

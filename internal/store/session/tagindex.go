@@ -107,8 +107,8 @@ func (t *table) appendPostings(postings []posting, at row, encoded []byte) []pos
 	return postings
 }
 
-// reindex notes that a row's record changes. Either may be nil.
-func (t *table) reindex(at row, old, encoded []byte) {
+// reindex notes that a row's record changes. Either may be nil. It returns how many more postings the row has.
+func (t *table) reindex(at row, old, encoded []byte) (added int32) {
 	x := &t.tags
 	x.old, x.new = t.appendPostings(x.old[:0], at, old), t.appendPostings(x.new[:0], at, encoded)
 	x.postings += int64(len(x.new) - len(x.old))
@@ -116,6 +116,7 @@ func (t *table) reindex(at row, old, encoded []byte) {
 	if at < x.end() {
 		x.change(x.old, x.new)
 	}
+	return int32(len(x.new) - len(x.old))
 }
 
 func (x *tagIndex) change(old, postings []posting) {
