@@ -49,6 +49,6 @@ An index of rows and replies by hash slot would end the scans, but would cost ev
 
 - `DBSIZE` and a status count the sessions that are overdue, at a few nanoseconds each. That is done again only when another deadline has passed.
 - Dropping a consumer frees its unread events in one turn, likewise. So does the end of an inactive consumer's protection.
-- A follower applies all that it has learnt to be committed in one turn, up to the limit on a message.
+- A follower applies in one turn all that it has learnt to be committed. Only what its leader may have in flight bounds that.
 - A founding looks at every row, while the group serves nothing. So does the `Align` of an old release's log.
 - A snapshot's head sorts up to 16,384 revoked tokens and 4,096 fences, which is a millisecond or two.
