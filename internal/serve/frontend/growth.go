@@ -9,25 +9,47 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
+// A porter weighs every record as the store's largest, while that is at most modestRecord. But a weight of
+// over roughWeight may come to decide whether a command is run at all, so that is worked out by the store.
+const modestRecord, roughWeight = 6 << 10, 256 << 10
+
+// roughBytes returns the size to assume of any record, unless the store must be asked.
+func (s *Service) roughBytes() (bytes int, ok bool) {
+	if v := s.glance(); v != nil && v.recordBound <= modestRecord {
+		return v.recordBound, true
+	}
+	return 0, s.cfg.Backend.Sessions().RecordBound() == 0
+}
+
 // recordBytes returns how large a key's record may be once the voter has applied
 // all that it has been given. That is when the command being read will run.
 func (s *Service) recordBytes(key []byte) int {
-	bytes := s.growth.of(key)
-	if s.holdsLarge() {
-		bytes += s.cfg.Backend.Sessions().RecordBytes(key)
+	growth := s.growth.of(key)
+	bytes, ok := s.roughBytes()
+	if !ok {
+		bytes = s.cfg.Backend.Sessions().RecordBytes(key)
 	}
-	return min(bytes, session.MaxRecord)
+	return min(bytes+growth, session.MaxRecord)
 }
 
 // weigh returns a call's weight. A read by alias may find an heir, whose key the call does not name.
 func (s *Service) weigh(call *resp.Call, recordBytes func(key []byte) int) int {
 	weight := call.Weight(recordBytes)
-	if op := &call.Op; op.Kind == session.Get && len(op.Labels) > 0 && s.holdsLarge() {
+	if op := &call.Op; op.Kind == session.Get && len(op.Labels) > 0 {
+		if heir, ok := s.roughBytes(); ok {
+			return weight + heir
+		}
 		if found := s.cfg.Backend.Sessions().Peek(op); found.Status == session.OK && !bytes.Equal(found.Key, op.Key) {
 			weight += recordBytes(found.Key)
 		}
 	}
 	return weight
+}
+
+// isTooRough reports whether a weight must be worked out again during a visit.
+func (s *Service) isTooRough(weight int) bool {
+	v := s.glance()
+	return weight > roughWeight && v != nil && v.recordBound > 0
 }
 
 // weighAlone is weigh for a call that is in no transaction. It may hold a search to a small page.
@@ -37,7 +59,12 @@ func (s *Service) weighAlone(call *resp.Call) int {
 			return weight + min(int(s.growth.total.Load()), session.MaxRecord)
 		}
 	}
-	return s.weigh(call, s.recordBytes)
+	weight := s.weigh(call, s.recordBytes)
+	if s.isTooRough(weight) {
+		s.visit()
+		return s.weigh(call, s.recordBytes)
+	}
+	return weight
 }
 
 // growth has how much the writes in flight may add to each record, and to all together. Every thread uses it.

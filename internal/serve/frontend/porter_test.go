@@ -3,6 +3,7 @@ package frontend
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -151,11 +152,25 @@ func TestOrdinaryCommandsNeverWaitForTheVotersLock(t *testing.T) {
 	s.lock = lock
 	for _, line := range []string{
 		"CLIENT TERMS auto 0", "ALIAS.RESERVE a k", "ONCE " + id + " SESSION.CREATE k o v", "ALIAS.GET a", "SESSION.GET k", "SESSION.DESCRIBE k ALIAS a",
-		"MULTI", "INCR {n}1", "INCR {n}2", "EXEC", "PING", "DEL k",
+		"MULTI", "INCR {n}1", "INCR {n}2", "EXEC", "PING", "DEL k", "SET k " + megabyte[:4096], "GET k",
 	} {
 		w.send(frame(strings.Fields(line)...))
 		if w.serve(b); lock.visits > 0 || bytes.Contains(w.read(), []byte("-ERR")) {
 			t.Fatalf("%s took the lock %d times, or failed", line, lock.visits)
 		}
+	}
+}
+
+func TestAPorterRefusesNoTransactionForTheSizeOfOtherRecords(t *testing.T) {
+	useMode(t, byPorter)
+	s, b := newService(1, Config{})
+	w := carried(t, dial(s))
+	w.ask(b, "SET", "other", megabyte[:modestRecord-100])
+	w.ask(b, "MULTI")
+	for range 5 {
+		w.ask(b, append([]string{"EXISTS"}, slices.Repeat([]string{"k"}, 1000)...)...)
+	}
+	if got := w.ask(b, "EXEC"); got != "[0 0 0 0 0]" {
+		t.Errorf("EXEC got %s", got)
 	}
 }

@@ -214,6 +214,10 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	s, t, guard := c.service, c.transaction, c.watches.guard()
 	t.watched = len(guard.Keys) > 0
 	weight := t.weigh(s, &guard)
+	if s.isTooRough(weight) {
+		s.visit()
+		weight = t.weigh(s, &guard)
+	}
 	switch {
 	case weight == 0:
 		e := c.reply()

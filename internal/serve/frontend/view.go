@@ -10,13 +10,13 @@ import (
 // command through to the voter, as the store would have a moment earlier. It answers no command. A write that the
 // view would refuse is judged again by the store itself, and a redirect is only ever a hint.
 type view struct {
-	leads, roomy, holdsLarge bool
-	level                    int
-	ownership                *keyspace.Ownership
-	date                     time.Time // Config.Wall, when the voter's clock showed at
-	at                       time.Duration
-	load                     load
-	credentials              *credentials
+	leads, roomy       bool
+	level, recordBound int
+	ownership          *keyspace.Ownership
+	date               time.Time // Config.Wall, when the voter's clock showed at
+	at                 time.Duration
+	load               load
+	credentials        *credentials
 	// working are the porters that are to have connections.
 	working []*Service
 }
@@ -31,7 +31,7 @@ func (s *Service) publishView() {
 	}
 	old, store := s.view.Load(), s.cfg.Backend.Sessions()
 	v := &view{
-		leads: s.cfg.Backend.Leads(), roomy: s.isRoomy(), holdsLarge: store.HoldsLarge(), level: store.Level(), ownership: store.Ownership(),
+		leads: s.cfg.Backend.Leads(), roomy: s.isRoomy(), recordBound: store.RecordBound(), level: store.Level(), ownership: store.Ownership(),
 		date: s.cfg.Wall(), at: s.cfg.Backend.Now(), load: s.load, credentials: s.credentials,
 	}
 	if v.leads {
@@ -88,14 +88,6 @@ func (s *Service) ownership() *keyspace.Ownership {
 func (s *Service) hasLevel(level int) bool {
 	v := s.glance()
 	return v != nil && v.level >= level || s.cfg.Backend.Sessions().Level() >= level
-}
-
-// holdsLarge is [session.Store.HoldsLarge].
-func (s *Service) holdsLarge() bool {
-	if v := s.glance(); v != nil {
-		return v.holdsLarge
-	}
-	return s.cfg.Backend.Sessions().HoldsLarge()
 }
 
 func (s *Service) date() time.Time {

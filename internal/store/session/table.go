@@ -29,8 +29,8 @@ type table struct {
 	bytes, padding int64
 	// searched is the slab at which compaction last stopped searching.
 	searched int
-	// heldLarge is set for good by the first record that is not small, or has many tags.
-	heldLarge bool
+	// heldLarge is set for good by the first record that is not small, or has many tags, and heldManyTags by the latter.
+	heldLarge, heldManyTags bool
 	// largest is the size of the largest record that it has ever held.
 	largest int
 

@@ -112,7 +112,9 @@ func (t *table) reindex(at row, old, encoded []byte) (added int32) {
 	x := &t.tags
 	x.old, x.new = t.appendPostings(x.old[:0], at, old), t.appendPostings(x.new[:0], at, encoded)
 	x.postings += int64(len(x.new) - len(x.old))
-	t.heldLarge = t.heldLarge || len(x.new) > fewValues
+	if len(x.new) > fewValues {
+		t.heldLarge, t.heldManyTags = true, true
+	}
 	if at < x.end() {
 		x.change(x.old, x.new)
 	}

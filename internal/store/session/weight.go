@@ -166,8 +166,16 @@ func (s *Store) RecordBytes(key []byte) int {
 	return 0
 }
 
-// HoldsLarge reports whether RecordBytes may return anything but zero.
-func (s *Store) HoldsLarge() bool { return s.sessions.heldLarge }
+// RecordBound returns a size that RecordBytes exceeds for no key.
+func (s *Store) RecordBound() int {
+	switch t := &s.sessions; {
+	case t.heldManyTags:
+		return t.largest + MaxValues*valueWeight
+	case t.heldLarge:
+		return t.largest
+	}
+	return 0
+}
 
 // HiddenWork returns the weight of the work that writes have done on this store
 // and that their size in the log does not show: rewriting large records, and
