@@ -20,6 +20,19 @@ That allows some 600,000 a second, and 400,000 with the loop two thirds busy.
 
 Connections are accepted by the voter's loop, move to a porter with their requests still in flight, and come back when it is quiet or no longer leads. So a quiet voter has no porter, and runs the same functions one after another.
 
+## How many porters
+The first build always used four. These are single runs of 7 s on an idle machine of 32 cores, with a real disk, while large rounds still waited twice. Each cell has write p50/p99 in ms, and µs a command in the servers.
+
+| row | none | one | two | four |
+|---|---|---|---|---|
+| `crowd` | 13% fail; 17 | | 15/32; 29 | 14/30; 33. With naps of 500 µs in place of 150: 14/23; 31 |
+| `half --values json --clients 200` | 52/440, and a few fail; 18 | | 18/35; 28 | 18/38; 31 |
+| `four` | 11/28; 75 | | | 9.5/19; 105 |
+| `carrier --sessions 20000` | 54/168; 19 | 43/146; 19 | | **1,696/3,015**; 21 |
+
+So threads buy latency with CPU, mostly because quicker turns mean more packets, and on a full machine the wake-ups of idle ones cost more than they save.
+`tuning/spread` therefore takes the first at half a core of work, and one more for each 0.8. A porter that has read its clients naps for half the time until the next round, and at least 400 µs.
+
 ## Options that were not built
 | option | why not |
 |---|---|
@@ -34,9 +47,10 @@ Connections are accepted by the voter's loop, move to a porter with their reques
 
 ## What is weaker than on one thread
 - A budget can be passed by 64 KiB for each thread, and memory is taken back a turn or two late. No input is read meanwhile.
-- A store that has held a record of over 2 KiB is asked for each key's size, under the lock. Parsing is then serial again, and the rest is not.
-- The first such record in a process's life can meet reads that another thread has weighed as small. They have the bound of reads that a new leader has misjudged.
+- A porter weighs every record as the store's largest, up to 6 KiB. A store that has held a larger one is asked for each key's size, under the lock. Parsing is then serial again, and the rest is not.
+  A sketch of sizes by key would avoid that, but a read could then be weighed just before another thread's large write, and run just after it, as often as a client liked.
+- That can happen once in a store's life, with its first such record. Those reads have the bound of reads that a new leader has misjudged.
 
 ## Tests
-Every test of `frontend` runs three times: at home, with porters, and with connections that move in every other turn. `porter_test.go` holds a thread back to force each race.
-The drills, the tests of `server` and every fleet under the race detector run leaders that hand their clients out and take them back three times a second.
+Every test of `frontend` runs three times: at home, with porters, and with a number of porters that keeps changing. `porter_test.go` holds a thread back to force each race.
+The drills, the tests of `server` and every fleet under the race detector run leaders that change their number of porters ten times a second.
