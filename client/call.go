@@ -157,15 +157,32 @@ func (c *call) finish(reply []byte, err error) {
 		return
 	}
 	c.reply, c.err = reply, err
-	if f := c.flight; f != nil && f.claim() {
-		go f.carryOn(true)
+	claimed := c.claim()
+	if claimed {
+		go c.flight.carryOn(true)
 	}
 	c.done <- struct{}{}
 }
 
+// claim is for whoever ends an attempt. It reports true once at most, and only if it is a flight's and no goroutine waits for it.
+func (c *call) claim() bool {
+	return c.abandonedIn == nil && c.flight != nil && c.flight.watcher.remove(c.flight)
+}
+
 // take is finish for a reply, which is still in the socket's buffer. No mutex may be held.
 func (c *call) take(a *arrival, t *turn) {
-	lands := c.abandonedIn == nil && c.flight != nil && a.verdict == answered && c.flight.claim()
+	repeats := a.verdict != answered && c.via.group.mayRepeatAtOnce(a.err) && c.claim()
+	if repeats {
+		g := c.via.group
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		queued := c.flight.repeat(a.err)
+		if queued {
+			t.unsent.add(g)
+		}
+		return
+	}
+	lands := a.verdict == answered && c.claim()
 	var reply []byte
 	switch {
 	case a.err != nil:
@@ -223,9 +240,6 @@ func (l *callList) remove(c *call) *call {
 	l.len--
 	return c
 }
-
-// fail ends the attempts of all the calls.
-func (l *callList) fail(err error) { l.failIf(anyCall, err) }
 
 func anyCall(*call) bool { return true }
 

@@ -361,7 +361,17 @@ func (c *conn) reset(cause error) {
 		c.socket.Close()
 	}
 	c.interim = interim{}
-	if c.inFlight.len > 0 {
-		c.inFlight.fail(fmt.Errorf("%s: %w", c.addr, cause))
+	if c.inFlight.len == 0 {
+		return
 	}
+	for failure := fmt.Errorf("%s: %w", c.addr, cause); c.inFlight.len > 0; {
+		call := c.inFlight.remove(c.inFlight.first)
+		claimed := call.claim()
+		if claimed {
+			call.flight.repeat(failure)
+		} else {
+			call.finish(nil, failure)
+		}
+	}
+	signal(c.group.wake)
 }

@@ -7,8 +7,8 @@ import (
 	"example.com/muster/client/internal/coalesce"
 )
 
-// A flight is a call for which no goroutine waits. If its first attempt is answered, as nearly all are, it needs none.
-// Otherwise, or if its context ends first, a goroutine goes on from there just as a caller's own would.
+// A flight is a call for which no goroutine waits. It needs none to be answered, or to be repeated in its group with no pause.
+// For anything else, or if its context ends first, a goroutine goes on from there just as a caller's own would.
 type flight struct {
 	course
 	client *Client
@@ -56,36 +56,66 @@ func (f *flight) launch(effect effect, call *call, t *turn) {
 func (f *flight) enqueue(t *turn) bool {
 	g, call := f.group, f.call
 	g.mu.Lock()
-	if err := g.enqueue(f.ctx, call); err != nil {
-		g.mu.Unlock()
-		return false
-	}
-	call.attempts, call.flight = 1, f
-	poller, wake := f.client.poller, false
-	if t != nil {
+	queued, wake := f.queue(), false
+	if queued && t != nil {
 		t.unsent.add(g)
-	} else {
+	} else if queued {
 		wake = g.needsWaking(call)
 	}
-	f.watcher.add(f)
 	g.mu.Unlock()
 	if wake {
-		poller.WakeInTurn(g.wake)
+		g.client.poller.WakeInTurn(g.wake)
 	}
+	return queued
+}
+
+// queue is enqueue for a caller that holds the group's mutex, and will see to the sending.
+func (f *flight) queue() bool {
+	if err := f.group.enqueue(f.ctx, f.call); err != nil {
+		return false
+	}
+	f.call.flight = f
+	f.call.attempts++
+	f.watcher.add(f)
 	return true
 }
 
-// claim is for whoever ends an attempt. It reports true once at most, and only if no goroutine waits for that.
-func (f *flight) claim() bool { return f.watcher.remove(f) }
-
-// land settles a flight that has been claimed, and whose first attempt was answered.
+// land settles a flight that has been claimed, and has been answered.
 func (f *flight) land(t *turn) {
 	f.client.admission.release(&f.group.share)
 	f.client.settle(f.ctx, &f.course, f.call.reply, true, f.call.err, false)
 	f.arrive(t)
 }
 
-// carryOn waits for the first attempt, if that has been made, and makes any more that are needed.
+// mayRepeatAtOnce reports whether a reply calls for another attempt in the same group, which that group will pace.
+func (g *group) mayRepeatAtOnce(failure error) bool {
+	reply, isReply := failure.(errorReply)
+	if !isReply || isShed(reply) {
+		return isReply
+	}
+	_, _, moved := g.movedAway(reply)
+	return turnsAway(reply) && !moved
+}
+
+// repeat takes such a reply to a flight that has been claimed, or the end of its connection. It reports whether it has queued another attempt.
+// A failover or an overload ends thousands of attempts together, and as many goroutines would hold up the next connection. g.mu must be held.
+func (f *flight) repeat(failure error) (queued bool) {
+	c, call := f.client, f.call
+	call.reply, call.err = nil, failure
+	settled := c.settle(f.ctx, &f.course, nil, call.sent, failure, false)
+	if settled {
+		c.admission.release(&f.group.share)
+		go f.arrive(nil)
+		return false
+	}
+	queued = f.queue()
+	if !queued {
+		go f.carryOn(false)
+	}
+	return queued
+}
+
+// carryOn waits for the attempt, if one is under way, and makes any more that are needed.
 func (f *flight) carryOn(attempted bool) {
 	c, r, settled := f.client, &f.course, false
 	ctx, stop := f.watcher.contextOf(f)

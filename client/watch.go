@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// A watcher gives each of its flights a goroutine if its context ends before its first attempt has.
+// A watcher gives each of its flights a goroutine if its context ends before its attempt has.
 // Flights that follow each other with one context share a watch, so a call costs the context nothing.
 type watcher struct {
 	mu     sync.Mutex // may be taken while a group's is held
@@ -30,7 +30,7 @@ type watched struct {
 	cancel             context.CancelFunc
 }
 
-// add follows the queueing of a flight's first attempt. The group's mutex must still be held.
+// add follows the queueing of a flight's attempt. The group's mutex must still be held.
 func (ws *watcher) add(f *flight) {
 	done := f.ctx.Done()
 	ws.mu.Lock()

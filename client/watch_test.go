@@ -64,3 +64,40 @@ func TestTheEndOfAContextEndsOnlyItsOwnCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestAPipelinesCallsAreRepeatedWithNoGoroutineAndStayInDoubt(t *testing.T) {
+	c := newThrottled()
+	g, p := c.group, Bytes(c.group.client).Pipeline()
+	ctx, end := context.WithCancel(t.Context())
+	defer end()
+	p.Create(ctx, 0, "k", "owner", nil)
+	p.Get(ctx, 1, "k")
+	send := func() {
+		c.fill()
+		for call := c.inFlight.first; call != nil; call = call.next {
+			call.sent, call.via = true, c.conn
+		}
+	}
+	send()
+	c.reset(errStalled)
+	if g.queue.len != 2 {
+		t.Fatalf("%d calls were queued again as their connection ended", g.queue.len)
+	}
+	for send(); c.inFlight.len > 0; {
+		c.inFlight.remove(c.inFlight.first).take(&arrival{err: shed, verdict: notApplied}, new(turn))
+	}
+	if g.queue.len != 2 || g.queue.first.attempts != 3 {
+		t.Fatalf("%d calls were queued again as they were refused", g.queue.len)
+	}
+	for end(); p.Pending() > 0; {
+		<-p.Ready()
+		for o := range p.Outcomes() {
+			if errors.Is(o.Err, ErrUnknown) != (o.Tag == 0) || !errors.Is(o.Err, context.Canceled) {
+				t.Errorf("call %d gave %v", o.Tag, o.Err)
+			}
+		}
+	}
+	if calls := g.client.Stats().Calls; calls != 0 {
+		t.Errorf("%d calls keep their places", calls)
+	}
+}
