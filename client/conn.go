@@ -164,7 +164,9 @@ func (c *conn) nextBatch(batch []byte, grace time.Duration) ([]byte, remainder) 
 	if g.queue.len > 0 {
 		c.spacing.noteSend(now)
 	}
-	coalesce.Attend(c.socket.raw(), g.regular.attendant, c.inFlight.len+g.queue.len >= busyInFlight)
+	if c.gathers.Load() { // so the poller serves it
+		coalesce.Attend(c.socket.raw(), g.regular.attendant, c.inFlight.len+g.queue.len >= busyInFlight)
+	}
 	g.flusher = nil
 	c.noteLogTime(false)
 	for c.inFlight.len < maxInFlight {

@@ -18,6 +18,7 @@ and for [each series of runs](runs).
 - [proxy](proxy.md): One address, for programs that do not speak Redis Cluster
 - [real-redis](real-redis.md): Checking the commands against a real Redis
 - [stock-clients](stock-clients.md): A failover, as Redis's own clients see it
+- [the-proxys-speed](the-proxys-speed.md): What keeps the proxy from 150,000 commands a second
 - [udsf](udsf.md): A gateway for Nudsf
 
 ## A voter

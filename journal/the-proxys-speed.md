@@ -1,5 +1,5 @@
 # What keeps the proxy from 150,000 commands a second
-<!-- topic: the proxy -->
+<!-- topic: Redis's protocol and programs -->
 
 The aims were 150,000 commands a second from 1,000 connections on four cores, and pipelined reads that are as quick in order as unordered. **Neither is met.**
 
