@@ -140,7 +140,7 @@ func (c *Compressor) makeDiff(s *Store, op *Op, p *Proposal, mayDiff bool) (vers
 	}
 	limit := len(op.Value) / 2
 	if c.Eager {
-		limit = len(op.Value) + 16
+		limit = min(len(op.Value)+16, MaxValue-16)
 	}
 	c.diff, ok = compress.AppendDiff(binfmt.AppendNumbers(c.diff[:0], e.version^op.Fence), e.value, op.Value, limit)
 	return e.version, ok
