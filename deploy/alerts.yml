@@ -15,6 +15,10 @@ groups:
           sum by (fleet, group) (max by (fleet, group, slot) (muster_state{state="serving"}))
           unless quantile by (fleet, group) (0.5, muster_hash_slots_routed) == 0
 
+      # Only a witness can have six slots, and a build that does not say so has five.
+      - record: muster:group_voters_missing
+        expr: max by (fleet, group) (muster_slots) - muster:group_voters_serving or 5 - muster:group_voters_serving
+
       # A frozen witness keeps its links, but leaves each group's leader without replies.
       - record: muster:witness_answers
         expr: >-
@@ -56,11 +60,11 @@ groups:
 
       # The next five keep quiet while MusterSessionsUnavailable has the same news.
       - alert: MusterNoSlack
-        expr: count by (fleet) (muster:group_voters_serving == 3) unless muster:groups_unavailable
+        expr: count by (fleet) (muster:group_voters_missing == 2) unless muster:groups_unavailable
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: In {{ $labels.fleet }}, {{ $value }} of the groups and witnesses are down to three voters, and one more loss stops them.
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups and witnesses lack two voters, and one more loss stops them.
           action: Stop any drain or upgrade, and run `muster status`, which names the lost hosts or zone.
 
       # It goes by the groups' links, since the witness's own voters may not be scraped.
@@ -124,11 +128,11 @@ groups:
           action: If `muster restore` has stopped, run it again from the same folder.
 
       - alert: MusterVoterMissing
-        expr: count by (fleet) (muster:group_voters_serving == 4 unless max by (fleet, group) (muster:witness_answers) == 0)
+        expr: count by (fleet) (muster:group_voters_missing == 1 unless max by (fleet, group) (muster:witness_answers) == 0)
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: In {{ $labels.fleet }}, {{ $value }} of the groups and witnesses have four voters serving.
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups and witnesses lack a voter.
           action: Run `muster status` to see which are missing, and why.
 
       - alert: MusterNotScraped

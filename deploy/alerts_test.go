@@ -28,6 +28,7 @@ import (
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -49,17 +50,19 @@ type watched struct {
 }
 
 // watch starts a fleet in which each slot has a machine of its own, in the zones a, a, b, b and c.
-func watch(t *testing.T, groups int) *watched {
+func watch(t *testing.T, groups int) *watched { return watchFleet(t, rig.Options{Groups: groups}) }
+
+func watchFleet(t *testing.T, o rig.Options) *watched {
 	t.Parallel()
 	w := &watched{t: t, promtool: rigtest.Need(t, "promtool", "prometheus")}
-	w.Fleet = rigtest.New(t, rig.Options{Groups: groups})
-	w.voters = make([][]*rig.Process, groups)
+	w.Fleet = rigtest.New(t, o)
+	w.voters = make([][]*rig.Process, o.Groups)
 	for v := range w.Config.All() {
 		w.voters[v.Group] = append(w.voters[v.Group], w.startIn("aabbc"[v.Slot:][:1], w.Home(v.Group, v.Slot)))
 	}
 	for _, group := range w.Config.WitnessGroups() {
 		var voters []*rig.Process
-		for slot, zone := range "aabbc" {
+		for slot, zone := range "aabbcc"[:w.Config.Shape(group).Slots()] {
 			voters = append(voters, w.startIn(string(zone), w.Home(group, slot)))
 		}
 		w.Witnesses = append(w.Witnesses, voters)
@@ -213,6 +216,14 @@ func TestALostWitnessPagesOnce(t *testing.T) {
 	w.expect(replay{}, "WitnessDown")
 	rig.Kill(w.Witnesses[1]...)
 	w.expect(replay{}, "SessionsUnavailable")
+}
+
+func TestAWitnessOfSixHasNoSlackWithFourVoters(t *testing.T) {
+	w := watchFleet(t, rig.Options{Groups: 2, WitnessShape: roster.Six})
+	w.Witnesses[0][0].Term()
+	w.expect(replay{}, "VoterMissing")
+	w.Witnesses[0][5].Term()
+	w.expect(replay{}, "NoSlack")
 }
 
 func TestFrozenWitnessesPage(t *testing.T) {

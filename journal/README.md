@@ -196,6 +196,7 @@ and for [each series of runs](runs).
 - [recover-from-records](recover-from-records.md): `recover` and `restore` go by the records
 - [roll-call](roll-call.md): Restarting a majority
 - [short-restart](short-restart.md): A witness still waits for all five slots: the short restart was rejected
+- [six-slots](six-slots.md): Witnesses of six slots: four commit, and five restart
 - [upgrades](upgrades.md): Letting neighbouring builds share a group
 - [witness-founding](witness-founding.md): Founding an era with witnesses
 - [witnesses](witnesses.md): Witnesses: the record, and how they run

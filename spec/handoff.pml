@@ -18,6 +18,11 @@
 #define HANDOFFS 1  /* handoffs in any one log, of one slot or of several */
 #endif
 
+/* With SLOTS=6, Raft's configuration also has the ballast, a voter that no process ever is. With WIDEN too,
+ * the run starts with five slots, and one entry adds the ballast and a sixth, whose first voter is absent. */
+
+#include "common.pml"
+
 /* ---- State ---- */
 
 /* Entries are numbered as they are written, from 1, and never withdrawn: one may
@@ -27,6 +32,7 @@
 typedef Entry {
 	byte term;
 	short log;   /* the set of entries up to this one */
+	bool narrow; /* its roster lacks the sixth slot */
 	byte known   /* what its author had committed, as everyone who holds it knows */
 };
 Entry entry[ENTRIES + 1];
@@ -45,16 +51,16 @@ typedef Node {
  * voter at 3g, has a learner beside it at 3g+1, and is retired at 3g+2. */
 typedef Slot {
 	Node node[HANDOFFS + 1];  /* by generation */
+	bool added;               /* by a widening */
 	byte steps[ENTRIES + 1]   /* the roster after each entry */
 };
-Slot slot[5];
-
-#include "common.pml"
+Slot slot[SLOTS];
 
 #define N(s, g)          slot[s].node[g]
 #define GENERATION(s, e) (slot[s].steps[e] / 3)
 #define VACANT(s, e)     (slot[s].steps[e] % 3 == 2)
-#define ADMITTED(s, g)   (slot[s].steps[committed] + 2 >= 3 * g)
+#define ABSENT(s, g)     (slot[s].added && g == 0)
+#define ADMITTED(s, g)   (!ABSENT(s, g) && slot[s].steps[committed] + 2 >= 3 * g)
 #define HOLDS(e, d)      HAS(entry[e].log, d)
 #define RANK(e)          (entry[e].term * 16 + e)
 
@@ -62,18 +68,29 @@ Slot slot[5];
 
 #define IN(s)     HAS(q, s)
 #define VOTER(s)  N(s, GENERATION(s, e))
-#define FILLED(s) (!VACANT(s, e))
-#define MAJORITY  (SLOTS_WITH(FILLED) / 2 + 1)
+#define FILLED(s) (!VACANT(s, e) && !(slot[s].added && entry[e].narrow))
+#define RUNS(s)   (FILLED(s) && !ABSENT(s, GENERATION(s, e)))
+#ifdef NO_BALLAST
+#define BALLAST   0
+#else
+#define BALLAST   (SLOTS == 6 && !entry[e].narrow)
+#endif
+#define MAJORITY  ((SLOTS_WITH(FILLED) + BALLAST) / 2 + 1)
 
 /* Picks any smallest quorum of slots whose voters satisfy F, or gives up. */
-#define PICK(F, s) if :: FILLED(s) && COUNT(q) < MAJORITY && F(s) -> q = q | BIT(s) :: true fi
+#define PICK(F, s) if :: RUNS(s) && COUNT(q) < MAJORITY && F(s) -> q = q | BIT(s) :: true fi
+#if SLOTS == 6
+#define PICK_SIXTH(F) PICK(F, 5)
+#else
+#define PICK_SIXTH(F) skip
+#endif
 #define PICK_QUORUM(F) \
-	PICK(F, 0); PICK(F, 1); PICK(F, 2); PICK(F, 3); PICK(F, 4); \
+	PICK(F, 0); PICK(F, 1); PICK(F, 2); PICK(F, 3); PICK(F, 4); PICK_SIXTH(F); \
 	if :: COUNT(q) < MAJORITY -> goto next :: else fi
 
 /* ---- What must hold ---- */
 
-bool three_current_incarnations = true;
+bool a_quorum_is_current = true;
 bool one_leader_a_term = true;
 bool no_saved_write_is_lost = true;
 bool no_stale_read = true;
@@ -81,11 +98,14 @@ bool no_stale_read = true;
 /* The voter that q counts for slot s has no seated successor. */
 #define CURRENT(s) (IN(s) && GENERATION(s, e) >= GENERATION(s, committed))
 
+/* Three may still be a quorum until the sixth slot has had a voter. */
+#define AWAITED(s) ABSENT(s, GENERATION(s, committed))
+
 inline count_quorum() {
 #ifdef LOSS_ONLY
 	skip
 #else
-	require(three_current_incarnations, SLOTS_WITH(CURRENT) >= 3)
+	require(a_quorum_is_current, SLOTS_WITH(CURRENT) >= SLOTS - 2 - SLOTS_WITH(AWAITED))
 #endif
 }
 
@@ -98,8 +118,9 @@ inline write_entry() {
 	written++;
 	entry[written].term = me.term;
 	entry[written].log = entry[me.last].log | BIT(written);
+	entry[written].narrow = entry[me.last].narrow;
 	entry[written].known = me.applied;
-	for (u : 0 .. 4) { slot[u].steps[written] = slot[u].steps[me.last] }
+	for (u : 0 .. TOP) { slot[u].steps[written] = slot[u].steps[me.last] }
 	me.last = written
 }
 
@@ -160,7 +181,7 @@ inline elect() {
 #endif
 	require(no_saved_write_is_lost, HOLDS(me.last, committed));
 	newest++;
-	for (u : 0 .. 4) {
+	for (u : 0 .. TOP) {
 		if :: IN(u) -> follow(VOTER(u), newest) :: else fi
 	}
 	me.leads = true;
@@ -180,7 +201,7 @@ inline elect() {
 #define BEGUN(n)   ((slot[n].steps[me.last] + 2) / 3)
 #define EMPTY(n)   VACANT(n, me.last)
 #define STAGE      (slot[d].steps[me.last] % 3)
-#define CAN_ADMIT  (STAGE == 0 && SLOTS_WITH(BEGUN) < HANDOFFS)
+#define CAN_ADMIT  (STAGE == 0 && !(slot[d].added && entry[me.last].narrow) && SLOTS_WITH(BEGUN) < HANDOFFS)
 #define CAN_RETIRE (STAGE == 1 && MAY_VACATE)
 #define CAN_SEAT   (STAGE == 2)
 #ifdef TWO_VACANT
@@ -203,7 +224,7 @@ inline propose(count) {
 #ifdef READ_WITHOUT_ROUND
 #define CONFIRMS(s) true
 #else
-#define CONFIRMS(s) (FILLED(s) && VOTER(s).term <= me.term)
+#define CONFIRMS(s) (RUNS(s) && VOTER(s).term <= me.term)
 #endif
 
 inline read() {
@@ -234,7 +255,7 @@ inline step() {
 		:: else -> goto next
 		fi
 	:: CAN_PROPOSE ->
-		select (d : 0 .. 4);
+		select (d : 0 .. TOP);
 		if
 #if defined(ONE_ENTRY_SWAP)
 		:: d_step { CAN_ADMIT -> propose(3) }
@@ -247,6 +268,7 @@ inline step() {
 #endif
 		:: else -> goto next
 		fi
+	:: d_step { CAN_PROPOSE && entry[me.last].narrow -> write_entry(); entry[written].narrow = false }
 #ifndef LOSS_ONLY
 	:: d_step { CAN_READ -> e = me.applied; read() }
 #endif
@@ -261,19 +283,23 @@ init {
 	byte s, g, d, e, q, u;
 
 	d_step {
-		for (u : 0 .. 4) { N(u, 0).term = 1 }
+		for (u : 0 .. TOP) { N(u, 0).term = 1 }
 		N(0, 0).leads = true;
+#ifdef WIDEN
+		slot[TOP].added = true;
+		entry[0].narrow = true;
+#endif
 		entry[0].term = 1;
 		entry[0].log = BIT(0)
 	}
 	do
 	:: atomic {
-		select (s : 0 .. 4);
+		select (s : 0 .. TOP);
 		select (g : 0 .. HANDOFFS);
 		if :: ADMITTED(s, g) -> step() :: else -> goto next fi;
 		d_step {
 			c_code { SORT_DOWN(now.slot); };
-			SHOW(0); SHOW(1); SHOW(2); SHOW(3); SHOW(4); printf("\n")
+			for (u : 0 .. TOP) { SHOW(u) } printf("\n")
 		};
 next:		s = 0; g = 0; d = 0; e = 0; q = 0; u = 0
 	}

@@ -20,6 +20,18 @@
 #define ROLL 5     /* slots that must answer a roll call */
 #endif
 
+#include "common.pml"
+
+#ifndef SAVE
+#define SAVE (SLOTS - 2) /* slots that an answer waits for */
+#endif
+#ifndef ELECT
+#define ELECT SAVE /* slots that an election needs: 3 or 4 */
+#endif
+#ifndef SEAT
+#define SEAT SAVE  /* other slots that a handoff needs */
+#endif
+
 /* ---- State ---- */
 
 /* Each term's leader or founder writes one entry, which stands for all of its
@@ -27,7 +39,7 @@
  * are never withdrawn: one may arrive long after its author has died. */
 byte log[TERMS + 1];     /* the set of entries up to this one; 0 if none was written */
 byte era[TERMS + 1];     /* the term of the roll call that this entry descends from */
-byte stored[TERMS + 1];  /* how many slots have acknowledged it, up to three */
+byte stored[TERMS + 1];  /* how many slots have acknowledged it, up to SAVE */
 byte best[TERMS + 1];    /* the greatest log among the promisers of this term */
 
 #define NOBODY   0
@@ -49,9 +61,7 @@ typedef Slot {
 	byte term;
 	byte last
 };
-Slot slot[5];
-
-#include "common.pml"
+Slot slot[SLOTS];
 
 #define P(s, k)      slot[s].process[k]
 #define EITHER(F, s) (F(P(s, 0)) || F(P(s, 1)))
@@ -61,10 +71,11 @@ Slot slot[5];
 bool no_saved_write_is_lost = true;
 bool no_stale_quorum = true;
 bool one_author_a_term = true;
+bool no_stale_handoff = true;
 
-#define SAVED(entry) (stored[entry] == 3)
+#define SAVED(entry) (stored[entry] == SAVE)
 
-/* A voter of era v that would still follow a leader from before entry u. Three
+/* A voter of era v that would still follow a leader from before entry u. A quorum
  * of them could answer a read or a readiness probe, or fork the log. */
 #define BEHIND(p)     (p.is == VOTER && era[p.last] == v && (v < era[u] || p.term < u))
 #define HAS_BEHIND(s) EITHER(BEHIND, s)
@@ -75,7 +86,7 @@ inline check() {
 		:: SAVED(u) ->
 			for (v : u .. TERMS) { require(no_saved_write_is_lost, !SAVED(v) || HAS(log[v], u)) }
 #ifndef LOSS_ONLY
-			for (v : 0 .. u) { require(no_stale_quorum, SLOTS_WITH(HAS_BEHIND) < 3) }
+			for (v : 0 .. u) { require(no_stale_quorum, SLOTS_WITH(HAS_BEHIND) < SAVE) }
 #endif
 		:: else
 		fi
@@ -123,17 +134,20 @@ inline die(who) {
 	who.unsound = false
 }
 
-/* -- Raft, within an era. Slots a and b give their votes. -- */
+/* -- Raft, within an era. Slots a and b, and c if there are six, give their votes. -- */
 
 #define GRANTS(p) (p.is == VOTER && era[p.last] == era[me.last] && p.term <= t && p.last <= me.last)
 #define CAN_STAND (me.is == VOTER && me.term < t && MAY_WRITE && !(log[t] && era[t] == era[me.last]))
-#define CAN_WIN   (a < b && s != a && s != b && EITHER(GRANTS, a) && EITHER(GRANTS, b))
+#define CAN_WIN   (a < b && s != a && s != b && EITHER(GRANTS, a) && EITHER(GRANTS, b) && (ELECT == 3 || b < c && s != c && EITHER(GRANTS, c)))
 
 inline elect() {
-	printf("three voters elect a leader for term %d\n", t);
+	printf("a quorum elects a leader for term %d\n", t);
 	write_entry(me.last, era[me.last]);
 	take_term(a, !GRANTS(P(a, 0)));
 	take_term(b, !GRANTS(P(b, 0)));
+#if ELECT == 4
+	take_term(c, !GRANTS(P(c, 0)));
+#endif
 	take_term(s, k)
 }
 
@@ -152,10 +166,13 @@ inline append() {
 
 /* The heir takes the place of `me`, so the incumbent is gone from the model:
  * handoff.pml shows that it can do no harm. */
-#define CAN_SEAT (SLOTS_WITH(SEATS) >= 3 && !INCUMBENT(twin))
+#define CAN_SEAT (SLOTS_WITH(SEATS) >= SEAT && !INCUMBENT(twin))
 
 inline seat() {
-	printf("three other slots seat a claimant in term %d\n", t);
+	printf("other slots seat a claimant in term %d\n", t);
+#ifndef LOSS_ONLY
+	for (u : t + 1 .. TERMS) { require(no_stale_handoff, !log[u]) }
+#endif
 	slot[s].term = t;
 	store_entry()
 }
@@ -169,7 +186,7 @@ inline seat() {
 
 /* The claimant's disk ends with entry a. A voter that promises stops its Raft
  * node for good, which is the same as dying and claiming on its own disk. */
-#define CAN_PROMISE (t > 1 && MAY_WRITE && !HAS_PROMISED(s) && !WAITS(twin) && SLOTS_WITH(HAS_PROMISED) < ROLL)
+#define CAN_PROMISE (t > 1 && MAY_WRITE && !HAS_PROMISED(s) && SLOTS_WITH(HAS_PROMISED) < ROLL)
 
 inline promise() {
 	die(me);
@@ -198,7 +215,7 @@ inline promise_soundly() {
 }
 
 /* Otherwise the worst case is that an earlier process lives on beside it. */
-#define CAN_BE_UNSOUND (twin.is && SLOTS_WITH(IS_UNSOUND) < UNSOUND)
+#define CAN_BE_UNSOUND (twin.is && !WAITS(twin) && SLOTS_WITH(IS_UNSOUND) < UNSOUND)
 
 inline promise_unsoundly() {
 	printf("a copy with log %d promises term %d\n", a, t);
@@ -222,7 +239,13 @@ inline promise_unsoundly() {
 inline found() {
 	printf("era %d is founded on log %d\n", t, best[t]);
 	write_entry(best[t], t);
-	for (u : 0 .. 4) {
+	for (u : 0 .. TOP) {
+#if SLOTS == 6 && !defined(PROMISE_FORGIVEN)
+		/* A handoff may have rebuilt the slot's disk since a copy promised. Now that the promise has counted, that disk
+		 * is superseded, and so not sound. Five slots need not assume so. In six, two such disks, two restored ones and
+		 * the slot that was left out would found this term again. */
+		slot[u].term = (HAS_PROMISED(u) -> MAX(slot[u].term, t) : slot[u].term);
+#endif
 		slot[u].promised = slot[u].promised & ~BIT(t);
 		for (v : 0 .. 1) { P(u, v).unsound = P(u, v).unsound && !WAITS(P(u, v)) }
 	}
@@ -256,12 +279,20 @@ inline install() {
 
 /* A call that can never found an era has only stopped voters and raised terms,
  * which forbids steps and allows none. The search need not go on from there. */
-#define SILENT(n)   (HAS_PROMISED(n) && !REPORTS(n))
-#define HOPELESS(n) (IS_UNSOUND(n) || ROLL == 5 && !HAS_PROMISED(n) && slot[n].last >= t)
+#define SILENT(n) (HAS_PROMISED(n) && !REPORTS(n))
+
+/* A slot that is ahead can only promise unsoundly, or be left out. Only a handoff in an earlier term lowers
+ * a slot's own, and no_stale_handoff checks that there is none once t has its entry. */
+#ifdef LOSS_ONLY
+#define AHEAD(n)  (!HAS_PROMISED(n) && slot[n].last >= t)
+#else
+#define AHEAD(n)  (!HAS_PROMISED(n) && (slot[n].last >= t || log[t] && slot[n].term >= t))
+#endif
+#define HOPELESS  (SLOTS_WITH(IS_UNSOUND) + MAX(SLOTS_WITH(AHEAD) - (SLOTS - ROLL), 0) > UNSOUND)
 
 inline spot_doomed_calls() {
 	for (t : 2 .. TERMS) {
-		doomed = doomed || SLOTS_WITH(HAS_PROMISED) && (SLOTS_WITH(SILENT) || SLOTS_WITH(HOPELESS) > UNSOUND)
+		doomed = doomed || SLOTS_WITH(HAS_PROMISED) && (SLOTS_WITH(SILENT) || HOPELESS)
 	}
 }
 
@@ -279,8 +310,13 @@ inline step() {
 	:: d_step { CAN_HEAR_A_STRAY -> hear_a_stray() }
 	:: d_step { CAN_INSTALL -> install() }
 	:: CAN_STAND ->
-		select (a : 0 .. 3);
-		select (b : 1 .. 4);
+		select (a : 0 .. 4);
+		if :: a != s && EITHER(GRANTS, a) :: else -> goto next fi;
+		select (b : 1 .. TOP);
+#if ELECT == 4
+		if :: a < b && b != s && EITHER(GRANTS, b) :: else -> goto next fi;
+		select (c : 2 .. TOP);
+#endif
 		if :: d_step { CAN_WIN -> elect() } :: else -> goto next fi
 	:: CAN_PROMISE ->
 		select (a : 0 .. TERMS);
@@ -295,30 +331,32 @@ inline step() {
 
 /* The locals are scratch, and are cleared so that they tell no two states apart. */
 init {
-	byte s, k, t, a, b, u, v;
+	byte s, k, t, a, b, c, u, v;
 	bool doomed;
 
 	d_step {
-		for (u : 0 .. 4) { P(u, 0).is = VOTER; P(u, 0).term = 1; slot[u].term = 1 }
+		for (u : 0 .. TOP) { P(u, 0).is = VOTER; P(u, 0).term = 1; slot[u].term = 1 }
 		log[0] = BIT(0);
 		log[1] = BIT(0) | BIT(1)
 	}
 end:	do
 	:: atomic {
 		!doomed;
-		select (s : 0 .. 4);
+		select (s : 0 .. TOP);
+		c_code { Pinit->u = Pinit->s > 0 && IS_AS_BEFORE(now.slot, Pinit->s); };
+		if :: u -> goto next :: else fi;  /* its equal has taken that step */
 		if :: k = 0 :: P(s, 0).is -> k = 1 fi;
 		select (t : 1 .. TERMS);
 		step();
 		d_step {
-			c_code { for (int n = 0; n < 5; n++) SORT_DOWN(now.slot[n].process); SORT_DOWN(now.slot); };
-			SHOW(0); SHOW(1); SHOW(2); SHOW(3); SHOW(4); printf("\n");
+			c_code { for (int n = 0; n < sizeof now.slot / sizeof now.slot[0]; n++) SORT_DOWN(now.slot[n].process); SORT_DOWN(now.slot); };
+			for (u : 0 .. TOP) { SHOW(u) } printf("\n");
 			check();
 			spot_doomed_calls();
 			if :: doomed -> c_code { memset(now.slot, 0, sizeof now.slot); } :: else fi;
 			skip  /* Spin forbids a d_step to end in a jump */
 		};
-next:		s = 0; k = 0; t = 0; a = 0; b = 0; u = 0; v = 0
+next:		s = 0; k = 0; t = 0; a = 0; b = 0; c = 0; u = 0; v = 0
 	}
 	od
 }

@@ -60,10 +60,10 @@ type mutant struct {
 // LOSS_ONLY turns off the other properties, which would otherwise fail first.
 var mutants = []mutant{
 	{"a copy resumes its Raft id", check{"handoff", "REUSED_ID LOSS_ONLY"}, "no_saved_write_is_lost"},
-	{"retire and seat in one entry", check{"handoff", "ONE_ENTRY_SWAP"}, "three_current_incarnations"},
-	{"two vacant slots", check{"handoff", "TWO_VACANT HANDOFFS=2 ADMITTED_EARLIER"}, "three_current_incarnations"},
-	{"seat proposed before retire is applied", check{"handoff", "TWO_PENDING"}, "three_current_incarnations"},
-	{"entries stored without their commit index", check{"handoff", "COMMIT_NOT_STORED"}, "three_current_incarnations"},
+	{"retire and seat in one entry", check{"handoff", "ONE_ENTRY_SWAP"}, "a_quorum_is_current"},
+	{"two vacant slots", check{"handoff", "TWO_VACANT HANDOFFS=2 ADMITTED_EARLIER"}, "a_quorum_is_current"},
+	{"seat proposed before retire is applied", check{"handoff", "TWO_PENDING"}, "a_quorum_is_current"},
+	{"entries stored without their commit index", check{"handoff", "COMMIT_NOT_STORED"}, "a_quorum_is_current"},
 	{"a read without a round", check{"handoff", "READ_WITHOUT_ROUND"}, "no_stale_read"},
 
 	{"a roll call of three slots", check{"rollcall", "ROLL=3 UNSOUND=1 LOSS_ONLY"}, "no_saved_write_is_lost"},
@@ -84,9 +84,9 @@ var mutants = []mutant{
 }
 
 func TestDesign(t *testing.T) {
-	checks := slices.Concat(smallBounds, smallWitnessBounds)
+	checks := slices.Concat(smallBounds, smallBoundsOfSix, smallWitnessBounds)
 	if *large {
-		checks = slices.Concat(checks, largeBounds, largeWitnessBounds)
+		checks = slices.Concat(checks, largeBounds, largeBoundsOfSix, largeWitnessBounds)
 	}
 	for _, c := range checks {
 		t.Run(c.model+" "+c.macros, func(t *testing.T) {
@@ -104,7 +104,7 @@ func TestDesign(t *testing.T) {
 }
 
 func TestMutants(t *testing.T) {
-	all := slices.Concat(mutants, witnessMutants)
+	all := slices.Concat(mutants, mutantsOfSix, witnessMutants)
 	if *large {
 		all = append(all, reachedAtLargeBounds...)
 	}

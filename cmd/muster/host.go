@@ -20,6 +20,7 @@ import (
 	"example.com/muster/internal/operate/mounts"
 	"example.com/muster/internal/operate/supervisor"
 	"example.com/muster/internal/operate/upkeep"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -194,7 +195,7 @@ func (h *host) sorted() []fleet.Voter {
 		if witness.Is(a.Group) != witness.Is(b.Group) {
 			return b.Group - a.Group // witnesses start first, since no group can restart without them
 		}
-		return (a.Group-b.Group)*fleet.Slots + a.Slot - b.Slot
+		return (a.Group-b.Group)*roster.MaxSlots + a.Slot - b.Slot
 	})
 }
 

@@ -50,15 +50,9 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err != nil {
 		return err
 	}
-	hosts, err := f.NewHosts([]string{c.Host})
+	h, err := newHostOf(f, c.Host)
 	if err != nil {
 		return err
-	}
-	h := hosts[0]
-	if zone := f.ZoneOf(h.Name); zone != "" && zone != h.Zone {
-		return fmt.Errorf("%s is in zone %s: to change that, edit fleet.toml and run `muster apply`", h.Name, zone)
-	} else if h.Zone != "" && len(f.Zones) == 0 {
-		return fmt.Errorf("this fleet's hosts have no zones: write just %s", h.Name)
 	}
 	add := f.AddHost
 	if c.ForWitnesses {
@@ -86,6 +80,21 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 		upkeep.PrintRelocations(printer(), f, moves)
 	}
 	return nil
+}
+
+// newHostOf reads a host that an operator adds to a fleet.
+func newHostOf(f *fleet.Config, spec string) (fleet.Host, error) {
+	hosts, err := f.NewHosts([]string{spec})
+	if err != nil {
+		return fleet.Host{}, err
+	}
+	h := hosts[0]
+	if zone := f.ZoneOf(h.Name); zone != "" && zone != h.Zone {
+		return h, fmt.Errorf("%s is in zone %s: to change that, edit fleet.toml and run `muster apply`", h.Name, zone)
+	} else if h.Zone != "" && len(f.Zones) == 0 {
+		return h, fmt.Errorf("this fleet's hosts have no zones: write just %s", h.Name)
+	}
+	return h, nil
 }
 
 // writeJoins writes some hosts' join files, and says what to do with them.

@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/kube"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -46,6 +47,7 @@ type initCmd struct {
 	PodZones   []string `placeholder:"FIRST,SECOND" help:"The two zones of a Kubernetes cluster that has no third. Each pod is pinned to one."`
 	witnessesFlag
 	WitnessPairs int `nonzero:"" placeholder:"N" help:"How many pairs of witnesses share the groups (default: one for each 40, or more if --writes calls for it)."`
+	WitnessSlots int `enum:"0,5,6" default:"0" placeholder:"5|6" help:"The slots of each witness. Six restart without any one (default: 6 on Kubernetes, or if --witness-hosts has room, and 5 on shared hosts)."`
 	sharingFlags
 	// AllowCrowding lets a fleet run on too few hosts or zones. It is off because the loss of one host or zone then costs
 	// a group more voters than it should. Turn it on for a trial, or until more hosts arrive. See journal/placement.md.
@@ -73,7 +75,7 @@ func (c *initCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s to %s: %d voters in groups of five.\n", f.Name, c.Dir, (f.Groups+len(f.WitnessVoters))*fleet.Slots)
+	fmt.Printf("Wrote %s to %s: %d voters.\n", f.Name, c.Dir, len(slices.Collect(f.Everyone())))
 	describeWitnesses(f)
 	if x := f.Crossing(); x.Exists() {
 		fmt.Printf("The groups have their majority in %s, and each write waits for %s too. If either zone is lost, no write is, but the fleet waits for `muster site lose`.\n", x.First, x.Second)
@@ -100,7 +102,10 @@ func (c *initCmd) Run() error {
 // describeWitnesses says what an operator must know of them.
 func describeWitnesses(f *fleet.Config) {
 	fmt.Printf("%d of those voters are witnesses', which remember how far each group has come. Never copy or restore their disks.\n",
-		len(f.WitnessVoters)*fleet.Slots)
+		len(f.VotersIn(f.WitnessGroups()...)))
+	if f.Shape(witness.Group(0)) == roster.Five && !f.Local() {
+		fmt.Println("Each witness has five slots, so after a power cut it waits for all five hosts. With six it does without one: see `muster widen --help`.")
+	}
 	if f.WitnessesShareHosts() && !f.Local() {
 		fmt.Println("They share the groups' hosts, so keep each host's folder witness/ out of its snapshots.")
 	}
@@ -140,7 +145,7 @@ func size(o *fleet.Options, d fleet.Demand) (err error) {
 
 func (c *initCmd) options() (fleet.Options, error) {
 	o := fleet.Options{
-		Groups: c.Groups, WitnessPairs: c.WitnessPairs, BasePort: c.BasePort, Unbundled: c.Kubernetes != "", AcceptsSharing: c.WitnessesShareHosts, PodZones: c.PodZones,
+		Groups: c.Groups, WitnessPairs: c.WitnessPairs, WitnessSlots: c.WitnessSlots, BasePort: c.BasePort, Unbundled: c.Kubernetes != "", AcceptsSharing: c.WitnessesShareHosts, PodZones: c.PodZones,
 		Settings: fleet.Settings{
 			RollCall: c.RollCall, SecondSite: c.SecondSite, SupersededStorage: c.SupersededStorage,
 			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword, MaxStoreMiB: c.MaxStoreMiB, Witnesses: c.Witnesses,
@@ -158,7 +163,10 @@ func (c *initCmd) options() (fleet.Options, error) {
 		o.MaxStoreMiB = cmp.Or(o.MaxStoreMiB, fleet.DefaultMaxStoreMiB)
 		o.VolumeGiB = o.AmpleDiskGiB()
 		o.Voters = kube.Addresses(o.Groups, c.Kubernetes, c.BasePort)
-		o.WitnessVoters = kube.WitnessAddresses(max(o.WitnessCount(), 0), c.Kubernetes, c.BasePort)
+		if !c.WitnessesShareHosts {
+			o.WitnessSlots = cmp.Or(o.WitnessSlots, roster.MaxSlots)
+		}
+		o.WitnessVoters = kube.MoreWitnessAddresses(nil, max(o.WitnessCount(), 0), o.WitnessShape(), c.Kubernetes, c.BasePort)
 	}
 	all, err := fleet.ParseHosts(slices.Concat(c.Hosts, c.WitnessHosts))
 	if err != nil {
@@ -177,6 +185,9 @@ func (c *initCmd) options() (fleet.Options, error) {
 	}
 	if err := cmp.Or(x.CheckLayout(0, o.Hosts, o.WitnessHosts), x.CheckLayout(witness.Group(0), witnessHosts, o.Hosts)); err != nil {
 		return o, fmt.Errorf("%w, or pass --allow-crowding", err)
+	}
+	if err := x.CheckSixSlots(witnessHosts); err != nil && o.WitnessShape() == roster.Six {
+		return o, fmt.Errorf("--witness-slots: %w, or pass --allow-crowding", err)
 	}
 	return o, nil
 }

@@ -3,12 +3,16 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/alecthomas/kong"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/store/witness"
 )
 
 func initialise(t *testing.T, flags string) (*fleet.Config, error) {
@@ -151,6 +155,56 @@ func TestAnOperatorMustChooseToLeaveAProtectedFleetsBackupUnencrypted(t *testing
 			if err := c.checkEncryption(f); err != nil {
 				t.Error(err)
 			}
+		}
+	}
+}
+
+func TestInitGivesWitnessesSixSlotsWhereTheirHostsHaveRoom(t *testing.T) {
+	const three, two = "--hosts a@x,b@x,c@y,d@y,e@z", "--hosts a@x,b@x,c@x,d@y,e@y"
+	for flags, want := range map[string]string{
+		"":                                    "5 slots",
+		"--witness-slots 6":                   "6 slots",
+		"--witness-slots 3":                   "must be one of",
+		"--kubernetes core":                   "6 slots",
+		"--kubernetes core --witness-slots 5": "5 slots",
+		"--kubernetes core --witnesses-share-hosts":                     "5 slots",
+		"--hosts a,b,c,d,e --witness-hosts p,q,r,s,t,u":                 "6 slots",
+		"--hosts a,b,c,d,e --witness-hosts p,q,r,s,t --witness-slots 6": "needs six hosts",
+		"--hosts a,b,c,d,e,f --witnesses-share-hosts --witness-slots 6": "6 slots",
+		three + " --witness-hosts p@x,q@x,r@y,s@y,t@z,u@z":              "6 slots, map[x:2 y:2 z:2]",
+		three + " --witness-hosts p@x,q@x,r@x,s@y,t@y,u@z":              "5 slots",
+		two + " --witness-hosts p@x,q@x,r@y,s@y,t@y,u@y":                "6 slots, map[x:2 y:4]",
+		two + " --witness-hosts p@x,q@x,r@x,s@y,t@y,u@y":                "5 slots, map[x:2 y:3]",
+	} {
+		f, err := initialise(t, "--groups 2 "+flags)
+		got := fmt.Sprint(err)
+		if err == nil {
+			zones := map[string]int{}
+			for _, addr := range f.WitnessVoters[1] {
+				zones[f.HostAt(addr).Zone]++
+			}
+			got = fmt.Sprintf("%d slots, %v", len(f.WitnessVoters[1]), zones)
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("muster init %s: got %q, want %q", flags, got, want)
+		}
+	}
+}
+
+func TestWitnessesOnKubernetesAreWidenedOnlyWithThePodsCode(t *testing.T) {
+	f, err := initialise(t, "--groups 2 --kubernetes core --pod-zones x,y --witness-slots 5")
+	require.NoError(t, err)
+	c := widenCmd{fleetFlag: fleetFlag{Dir: f.Dir}}
+	require.NoError(t, rig.Says(fmt.Sprint(c.widenPods(t.Context(), f)), "exec operator-0 -- muster widen"))
+	c.Confirm = stepCode(f.Name, " widen")
+	require.NoError(t, c.widenPods(t.Context(), f))
+	wide, err := fleet.Load(f.Dir)
+	require.NoError(t, err)
+	for w, row := range wide.WitnessVoters {
+		sixth := fleet.Voter{Group: witness.Group(w), Slot: 5}
+		_, err := wide.Credentials(sixth.Group, sixth.Slot)
+		if err != nil || !slices.Equal(row[:5], f.WitnessVoters[w]) || wide.PinnedZone(sixth) != "y" {
+			t.Errorf("witness %d is at %v, with its sixth slot in %q: %v", w, row, wide.PinnedZone(sixth), err)
 		}
 	}
 }

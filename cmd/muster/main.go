@@ -41,6 +41,7 @@ type commands struct {
 	Resize    resizeCmd    `cmd:"" help:"Change the number of groups while the fleet serves."`
 	Move      moveCmd      `cmd:"" help:"Move chosen hash slots to another group."`
 	Rebalance rebalanceCmd `cmd:"" help:"Even out the voters over the hosts, while the fleet serves."`
+	Widen     widenCmd     `cmd:"" help:"Give each witness a sixth slot, so that it restarts without any one host."`
 	Restart   restartCmd   `cmd:"" help:"Restart the hosts, one at a time, while the fleet serves."`
 	Upgrade   upgradeCmd   `cmd:"" help:"Restart the hosts on which a new binary is installed, one at a time."`
 	Migrate   migrateCmd   `cmd:"" help:"Open a stopped fleet of a release that had no witnesses, and give it those."`

@@ -16,7 +16,6 @@ import (
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/upkeep"
 	"example.com/muster/internal/store/keyspace"
-	"example.com/muster/internal/store/witness"
 )
 
 // stopPatience is how long a resize waits for `muster up` to stop the voters of retired groups.
@@ -158,7 +157,7 @@ func (c *resizeCmd) configuration(ctx context.Context, f *fleet.Config) (*fleet.
 		return nil, fmt.Errorf("new groups would share the witnesses' hosts, and %s: leave those out of --hosts", fleet.SharingRisk)
 	}
 	if err == nil && next.Local() && len(f.Voters) == f.Groups { // a retired voter may still have its own port
-		added := slices.Collect(fleet.VotersOf(witness.Group(len(f.WitnessVoters)), witness.Group(len(next.WitnessVoters))))
+		added := next.VotersIn(next.WitnessGroups()[len(f.WitnessVoters):]...)
 		if addr, v := takenPort(next, slices.AppendSeq(added, fleet.VotersOf(f.Groups, c.Groups)), ""); addr != "" {
 			err = fmt.Errorf("%s is in use, and %v would need it: stop the program that has the port", addr, v)
 		}

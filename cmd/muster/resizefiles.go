@@ -9,13 +9,14 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/kube"
+	"example.com/muster/internal/store/witness"
 )
 
 // grownOnKubernetes is [resizeCmd.configuration] for a grow there. In the operator's pod it returns an error with the next step.
 func (c *resizeCmd) grownOnKubernetes(f *fleet.Config, namespace string) (*fleet.Config, error) {
 	next, err := f.Resized(slices.Concat(f.Voters[:f.Groups], kube.Addresses(c.Groups, namespace, f.BasePort())[f.Groups:]), nil)
 	if err == nil {
-		next, err = next.WithWitnessesAt(kube.WitnessAddresses(f.WitnessesFor(c.Groups), namespace, f.BasePort()))
+		next, err = next.WithWitnessesAt(kube.MoreWitnessAddresses(f.WitnessVoters, f.WitnessesFor(c.Groups), f.Shape(witness.Group(0)), namespace, f.BasePort()))
 	}
 	if err != nil {
 		return nil, err

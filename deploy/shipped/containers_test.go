@@ -28,9 +28,11 @@ func TestAFleetInContainers(t *testing.T) {
 
 	t.Log("a container for each voter")
 	d.run(`docker network create --internal --subnet 198.18.0.0/24 fleet`)
-	d.muster("init --groups 1 --hosts v0,v1,v2,v3,v4 --witness-hosts w0,w1,w2,w3,w4") // with no zones, slot N is on vN
+	d.muster("init --groups 1 --hosts v0,v1,v2,v3,v4 --witness-hosts w0,w1,w2,w3,w4,w5") // with no zones, slot N is on vN
 	for slot := range 5 {
 		d.startVoter(slot)
+	}
+	for slot := range 6 {
 		d.run(`docker run -d --name w%d --network fleet -v fleet:/fleet:ro -v witness%[1]d:/data muster serve --witness 0 --slot %[1]d --data /data`, slot)
 	}
 	d.muster("form")

@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench/threezones"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/protocol/roster"
 )
 
 // startFleet starts what is to be measured, and returns a function to call once it has been.
@@ -20,6 +21,9 @@ func (l *lab) startFleet(c *commands, options rig.Options) (release func()) {
 	if c.MaxStoreMib != 0 {
 		flags = append(flags, "--max-store-mib", fmt.Sprint(c.MaxStoreMib))
 	}
+	if c.SixSlots {
+		flags = append(flags, "--witness-slots", "6")
+	}
 	if options.Network != nil {
 		l.zones = rig.New(l, options).Deploy(threezones.Zones, flags...)
 		l.Fleet = l.zones.Fleet
@@ -27,7 +31,7 @@ func (l *lab) startFleet(c *commands, options rig.Options) (release func()) {
 	}
 
 	const groupPorts = fleet.Slots * fleet.PortsPerVoter
-	below := groupPorts * fleet.Settings{}.WitnessesFor(c.Fleet)
+	below := roster.MaxSlots * fleet.PortsPerVoter * fleet.Settings{}.WitnessesFor(c.Fleet)
 	ports, err := rig.ReservePorts(below + groupPorts*c.Fleet)
 	l.Must(err)
 	dir := filepath.Join(options.Root, "fleet")

@@ -27,7 +27,7 @@ var rollbackMutants = []mutant{
 		{"protocol/evidence/verdict.go", "len(back) + len(bare)", "len(back)"},
 	}},
 	{"progress: two disks that have gone back latch", "TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup", []edit{
-		{"protocol/evidence/verdict.go", "v.Shape.Commits(len(back) + len(bare))", "len(back)+len(bare) >= 2"},
+		{"protocol/evidence/verdict.go", "v.Shape.Commits(len(back) + len(bare) + len(leftOut))", "len(back)+len(bare) >= 2"},
 	}},
 	{"history: foundings without IDs", "protocol/history.TestJudge", []edit{
 		{"protocol/history/history.go", "(f.ID == id || ", "(true || "},

@@ -42,7 +42,7 @@ var siteMutants = []mutant{
 		{"protocol/evidence/sharing.go", " && n.Final", ""},
 	}},
 	{"three disks vouch for a witness's records", "TestRecordsFromThreeDisksRestartNoGroup", []edit{
-		{"protocol/orders/plan.go", "len(others) <= 1", "len(others) <= 2"},
+		{"protocol/orders/plan.go", "len(others) >= roster.CurrentSlots", "len(others) >= roster.CurrentSlots-1"},
 	}},
 	{"a record in doubt keeps its list", "TestRecordsFromThreeDisksRestartNoGroup", []edit{
 		{"store/witness/doubt.go", "stale.List = List", "_ = List"},
@@ -61,7 +61,7 @@ var siteMutants = []mutant{
 		{"operate/sites/standins.go", " || l.isBeyondHelp(g)", ""},
 	}},
 	{"a site's loss leaves a host that cannot be spared", "operate/sites.TestAfterAnyZoneIsLostEveryGroupCanSpareAnyHost", []edit{
-		{"operate/sites/standins.go", "len(voters)-sameHost", "len(voters)-min(sameHost, 1)"},
+		{"operate/sites/standins.go", "len(voters) - sameHost", "len(voters)-min(sameHost, 1)"},
 	}},
 	{"a site's stand-in is relieved while a slot is vacant", "operate/sites.TestAReturnFillsTheVacantSlotBeforeItRelievesAStandIn", []edit{
 		{"operate/sites/steps.go", "[]bool{true, false}", "[]bool{false, true}"},

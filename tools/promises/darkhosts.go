@@ -16,13 +16,18 @@ func thirdOfAWitness() {
 	powerOn()
 }
 
-// darkAfterPowerCut leaves one of the witnesses' hosts dark.
+// darkAfterPowerCut leaves each of the witnesses' hosts dark in turn.
 func darkAfterPowerCut() {
-	others := without(everyHost(), witnessHosts[4])
-	last := powerOff(witnessHosts[4])
-	powerOff(others...)()
-	settleWithin(30, p(4), votersOn(others...)...)
-	last()
+	for _, dark := range witnessHosts {
+		others := without(everyHost(), dark)
+		last := powerOff(dark)
+		powerOff(others...)()
+		began := now()
+		settleWithin(15, p(4), votersOn(others...)...)
+		note("without %s, all were ready after %.1f s", dark, now()-began)
+		last()
+		settle(p(4), everyVoter()...)
+	}
 }
 
 // clonedHosts puts clones of three shared hosts, with their addresses, on the network of the other two. Clients reach the originals.

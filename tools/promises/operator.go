@@ -46,7 +46,7 @@ func planFor(running []*voter) []string {
 // areDead reports whether the names of a --dead flag are true. No witness ends for good, so a group's recover waits for one that is silent.
 // A witness's own may name a slot in which only the process to be seated runs.
 func areDead(names string, running []*voter) bool {
-	var processes [5]int
+	var processes [6]int
 	for _, v := range running {
 		processes[v.slot]++
 	}

@@ -109,7 +109,8 @@ func wideScenarios() []scenario {
 		outliving("repeat-at-a-frozen-group", freezeWithRepeat),
 		outliving("attempt-at-a-cut-off-leader", cutOffLeaderWithAttempt),
 		{name: "witness-third-restarts", groups: 2, hosts: 5, stakes: p(11), run: underLightLoad("restart a witness's third voter", thirdOfAWitness)},
-		{name: "dark-host", groups: 2, hosts: 5, stakes: p(11), run: underLightLoad("leave a host dark after a power cut", darkAfterPowerCut)},
+		{name: "dark-host", groups: 2, hosts: 5, six: true, stakes: p(11), run: underLightLoad("leave a host dark after a power cut", darkAfterPowerCut)},
+		{name: "dark-host-ext4", groups: 2, hosts: 5, six: true, ext4: true, stakes: p(11), run: underLightLoad("leave a host dark after a power cut", darkAfterPowerCut)},
 		{name: "cloned-hosts", groups: 2, hosts: 5, shared: true, stakes: p(9), run: clonedHosts},
 	}
 	for _, f := range lossyFaults {

@@ -47,7 +47,7 @@ func witnessFaults() (faults []fault) {
 		for _, n := range []int{1, 3, 5} {
 			faults = append(faults, fault{fmt.Sprint(harm.name, " ", n, " of a witness"), func(v []*voter) {
 				witness := slices.Clone(w.witnesses[w.rng.IntN(len(w.witnesses))])
-				w.rng.Shuffle(5, func(i, j int) { witness[i], witness[j] = witness[j], witness[i] })
+				w.rng.Shuffle(len(witness), func(i, j int) { witness[i], witness[j] = witness[j], witness[i] })
 				undo := harm.do(witness[:n])
 				for g := range w.groups {
 					expect(p(133), served(g, 10), "group %d saved nothing for 10 s, though one witness was whole", g)

@@ -13,6 +13,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/protocol/roster"
 )
 
 // A host is a rig for this machine's voters. Its processes outlive each command,
@@ -69,8 +70,8 @@ func (h *host) addNewGroups() {
 		if _, seen := h.where[group]; seen {
 			continue
 		}
-		var hosts [fleet.Slots]string
-		for slot := range hosts {
+		var hosts roster.BySlot[string]
+		for slot := range h.Config.Shape(group).Slots() {
 			home := h.Home(group, slot)
 			if hosts[slot] = home.Host; home.Host == cli.Host {
 				data := filepath.Join(cli.Data, fleet.Voter{Group: group, Slot: slot}.String())

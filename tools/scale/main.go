@@ -19,6 +19,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench/floor"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -73,7 +74,7 @@ func (followCommand) Run(h *host) error {
 	for _, p := range retired {
 		h.release(p)
 	}
-	maps.DeleteFunc(h.where, func(group int, _ [fleet.Slots]string) bool { return isRetired(group) })
+	maps.DeleteFunc(h.where, func(group int, _ roster.BySlot[string]) bool { return isRetired(group) })
 	h.save()
 	fmt.Printf("stopped %d processes of retired groups\n", len(retired))
 	return startCommand{}.Run(h)

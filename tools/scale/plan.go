@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -23,7 +24,7 @@ type move struct {
 }
 
 // A placement is the host of every voter, the witnesses' too, by group and slot.
-type placement map[int][fleet.Slots]string
+type placement map[int]roster.BySlot[string]
 
 // plan returns the same moves on every host, and leaves the voters' future hosts in where.
 func (c drainCommand) plan(config *fleet.Config, where placement) (moves []move) {
@@ -31,15 +32,16 @@ func (c drainCommand) plan(config *fleet.Config, where placement) (moves []move)
 	voters := map[string]int{}
 	groups := slices.Sorted(maps.Keys(where))
 	for _, group := range groups {
-		for _, host := range where[group] {
+		for _, host := range new(where[group]).All() {
 			if voters[host]++; voters[host] == 1 {
 				hosts = append(hosts, host)
 			}
 		}
 	}
 	perGroup, before := map[int]int{}, maps.Clone(where)
-	for _, i := range rand.New(rand.NewPCG(c.Seed, 0)).Perm(len(where) * fleet.Slots) {
-		m := move{seat: seat{groups[i/fleet.Slots], i % fleet.Slots}, raced: len(moves) < c.Copies}
+	all := config.VotersIn(groups...)
+	for _, i := range rand.New(rand.NewPCG(c.Seed, 0)).Perm(len(all)) {
+		m := move{seat: seat{all[i].Group, all[i].Slot}, raced: len(moves) < c.Copies}
 		if len(moves) == c.Voters || perGroup[m.Group] == c.Most {
 			continue
 		}

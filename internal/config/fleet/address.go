@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -53,13 +54,31 @@ func parseVoter(name string) (v Voter, ok bool) {
 	if kind == 'w' {
 		v.Group = witness.Group(v.Group)
 	}
-	return v, v.String() == name && v.Group >= 0 && v.Slot >= 0 && v.Slot < Slots
+	return v, v.String() == name && v.Group >= 0 && roster.Widest(v.Group).Has(v.Slot)
 }
 
 // All yields every voter of the data groups, group by group.
 func (c *Config) All() iter.Seq[Voter] { return VotersOf(0, c.Groups) }
 
-// VotersOf yields the voters of the groups from first up to, but not including, end.
+// Shape returns that of a data group or a witness. All of a fleet's witnesses have one shape.
+func (c *Config) Shape(group int) roster.Shape {
+	if !witness.Is(group) || len(c.WitnessVoters) == 0 {
+		return roster.Five
+	}
+	return roster.ShapeOf(len(c.WitnessVoters[0]))
+}
+
+// VotersIn returns the voters of some data groups or witnesses, group by group.
+func (c *Config) VotersIn(groups ...int) (voters []Voter) {
+	for _, group := range groups {
+		for slot := range c.Shape(group).Slots() {
+			voters = append(voters, Voter{group, slot})
+		}
+	}
+	return voters
+}
+
+// VotersOf yields the voters of the data groups from first up to, but not including, end.
 func VotersOf(first, end int) iter.Seq[Voter] {
 	return func(yield func(Voter) bool) {
 		for i := first * Slots; i < end*Slots; i++ {
@@ -82,25 +101,32 @@ func (c *Config) HasGroup(group int) error {
 }
 
 // Has returns an error unless the fleet has this data group and slot.
-func (c *Config) Has(group, slot int) error { return cmp.Or(c.HasGroup(group), checkSlot(slot)) }
+func (c *Config) Has(group, slot int) error {
+	return cmp.Or(c.HasGroup(group), checkSlot(roster.Five, slot))
+}
 
 // HasVoter is like Has, but the voter may be a witness's.
 func (c *Config) HasVoter(v Voter) error {
 	if w, ok := witness.Of(v.Group); ok {
-		return cmp.Or(c.HasWitness(w), checkSlot(v.Slot))
+		return cmp.Or(c.HasWitness(w), checkSlot(c.Shape(v.Group), v.Slot))
 	}
 	return c.Has(v.Group, v.Slot)
 }
 
-func checkSlot(slot int) error {
-	if slot < 0 || slot >= Slots {
-		return fmt.Errorf("there is no slot %d: a group's slots are 0 to %d", slot, Slots-1)
+func checkSlot(shape roster.Shape, slot int) error {
+	if !shape.Has(slot) {
+		return fmt.Errorf("there is no slot %d: a group's slots are 0 to %d", slot, shape.Slots()-1)
 	}
 	return nil
 }
 
-// Addr returns a voter's home address, as clients dial it.
-func (c *Config) Addr(group, slot int) string { return c.row(group)[slot] }
+// Addr returns a voter's home address, as clients dial it. It is empty for a sixth slot that was added after this file was read.
+func (c *Config) Addr(group, slot int) string {
+	if slot == roster.SixthSlot && c.Shape(group) == roster.Five {
+		return ""
+	}
+	return c.row(group)[slot]
+}
 
 // VotersOn returns the voters in service that a host runs, and so needs credentials for.
 func (c *Config) VotersOn(host string) []Voter { return c.votersByHost()[host] }
@@ -192,8 +218,11 @@ func (c *Config) HasData(v Voter) bool { return !IsEmpty(c.DataDir(v.Group, v.Sl
 func (c *Config) LogPath(v Voter) string { return filepath.Join(c.Dir, "logs", v.String()+".log") }
 
 // slotOfRank is a plain rotation. Init chooses which host gets which slot so that
-// this order spreads leaders evenly, also when a host has failed.
+// this order spreads leaders evenly, also when a host has failed. A sixth slot comes last, so that adding it moves no leader.
 func slotOfRank(group, rank int) int {
+	if rank == roster.SixthSlot {
+		return rank
+	}
 	if w, ok := witness.Of(group); ok {
 		group = w
 	}

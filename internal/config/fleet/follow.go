@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/store/witness"
 )
 
 // A Layout is the groups of a fleet, as one reading of fleet.toml and routes.pub
@@ -112,7 +113,7 @@ func (cr *Credentials) RereadLayout() *Layout {
 		f.seen = Version{}
 	}
 	if err != nil || c.Name != old.Name || c.FirstGroups != old.FirstGroups || len(c.Voters) < len(old.Voters) ||
-		old.HasWitnesses() && !c.HasWitnesses() {
+		old.HasWitnesses() && !c.HasWitnesses() || c.Shape(witness.Group(0)) < old.Shape(witness.Group(0)) {
 		return old
 	}
 	f.settings = &c.Settings

@@ -32,6 +32,8 @@ type Options struct {
 	// WitnessHosts and WitnessVoters do the same for the witnesses. The first defaults to Hosts.
 	WitnessHosts  []Host
 	WitnessVoters [][]string
+	// WitnessSlots is 5 or 6. It defaults to 6 if WitnessHosts have room for that, and is ignored beside WitnessVoters.
+	WitnessSlots int
 	// PodZones is for Voters that are pods. See [Config.PodZones].
 	PodZones []string
 	// AcceptsSharing lets the witnesses share several hosts with the data groups.
@@ -79,6 +81,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters, WitnessVoters: o.WitnessVoters, PodZones: o.PodZones,
 	}
 	c.Settings.fillDefaults()
+	shape := o.WitnessShape()
 	if len(o.Hosts) == 0 {
 		o.Hosts = []Host{{Name: DefaultHost}}
 	}
@@ -98,7 +101,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 	if c.Voters == nil && CheckGroups(c.Groups) == nil {
 		c.Voters = x.placeAfter(nil, o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
 		if c.HasWitnesses() && c.Settings.check() == nil {
-			c.WitnessVoters = x.placeWitnesses(o.WitnessCount(), o.WitnessHosts, cmp.Or(o.BasePort, DefaultBasePort))
+			c.WitnessVoters = x.placeWitnesses(o.WitnessCount(), shape, o.WitnessHosts, cmp.Or(o.BasePort, DefaultBasePort))
 			if o.BasePort >= firstUnprivilegedPort && slices.ContainsFunc(slices.Concat(c.WitnessVoters...), isPrivileged) {
 				return nil, fmt.Errorf("the witnesses take the ports below the base port, and would need some below %d: give a higher --base-port", firstUnprivilegedPort)
 			}

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"example.com/muster/internal/protocol/roster"
 )
 
 // Host is a machine that can run voters.
@@ -69,9 +71,9 @@ func Zones(hosts []Host) map[string]int {
 }
 
 // zoneShare is the most voters of one group that a zone should hold.
-func zoneShare(hosts []Host) int {
+func zoneShare(shape roster.Shape, hosts []Host) int {
 	zones := len(Zones(hosts))
-	return (Slots + zones - 1) / zones
+	return (shape.Slots() + zones - 1) / zones
 }
 
 // CheckSpread returns an error unless every group can have five hosts and an
@@ -80,7 +82,7 @@ func CheckSpread(hosts []Host) error {
 	if len(hosts) < Slots {
 		return fmt.Errorf("with %d hosts a group would have two voters on one of them: give at least %d", len(hosts), Slots)
 	}
-	share, room := zoneShare(hosts), 0
+	share, room := zoneShare(roster.Five, hosts), 0
 	for _, size := range Zones(hosts) {
 		room += min(size, share)
 	}
@@ -122,7 +124,7 @@ func (x Crossing) placeAfter(placed [][]string, groups int, hosts []Host, basePo
 			s.nextPort, chosen = max(s.nextPort, port+PortsPerVoter), s.join(chosen)
 		}
 	}
-	limit, voters := x.zoneLimit(0, hosts), slices.Clone(placed)
+	limit, voters := x.zoneLimit(0, roster.Five, hosts), slices.Clone(placed)
 	for group := len(placed); group < groups; group++ {
 		var bySlot [Slots]*site
 		for rank, s := range placeGroup(sites, x.over(hosts), limit) {

@@ -16,8 +16,8 @@ func (c *Config) Leadership(group int, hashSlots []keyspace.Range) (p roster.Pre
 	if w, ok := witness.Of(group); ok {
 		lead = c.witnessLead(w)
 	}
-	var distance [Slots]int
-	for rank := range Slots {
+	distance := make([]int, c.Shape(group).Slots())
+	for rank := range distance {
 		slot := slotOfRank(group, rank)
 		p.Order = append(p.Order, slot)
 		if len(lead) == 0 && len(c.Sites) == 0 {

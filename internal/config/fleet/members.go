@@ -17,7 +17,6 @@ import (
 	"strings"
 
 	"example.com/muster/internal/config/bundle"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/witness"
 )
@@ -245,7 +244,7 @@ func (c *Config) RevokeHost(ctx context.Context, host string) error {
 			left := slices.DeleteFunc(slices.Clone(published.row(v.Group)), func(addr string) bool {
 				return m[HostOf(addr)].Key == nil
 			})
-			if len(left) < roster.Five.Quorum() {
+			if !published.Shape(v.Group).Commits(len(left)) {
 				return fmt.Errorf("that would leave %s with %d voters: "+
 					"first move its others to hosts that have keys", witness.GroupName(v.Group), len(left))
 			}

@@ -29,10 +29,10 @@ func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 	if !c.WitnessesShareHosts() {
 		hosts = own
 	}
-	rows := slices.Clone(c.WitnessVoters)
+	rows, shape := slices.Clone(c.WitnessVoters), c.Shape(witness.Group(0))
 	for w := len(rows); w < c.WitnessesFor(c.Groups); w++ {
-		partner = c.Crossing().over(hosts).chooseWitnessHosts(hosts, partner[len(partner)-w%2*Slots:], voters, leaders)
-		row := make([]string, Slots)
+		partner = c.Crossing().over(hosts).chooseWitnessHosts(shape, nil, hosts, partner[len(partner)-w%2*shape.Slots():], voters, leaders)
+		row := make([]string, shape.Slots())
 		for slot := range row {
 			h := partner[rankOf(Voter{witness.Group(w), slot})]
 			voters[h], ports[h] = voters[h]+1, min(ports[h], witnessCeiling(c.BasePort())-c.BasePort())-PortsPerVoter

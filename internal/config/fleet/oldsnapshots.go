@@ -31,7 +31,7 @@ func (c *Config) hostsApart() []string {
 	own := slices.DeleteFunc(slices.Clone(c.WitnessHosts), func(host string) bool { return hasDataVoter(byHost[host]) })
 	for _, group := range c.WitnessGroups() {
 		var members []roster.Process
-		for slot := range Slots {
+		for slot := range c.row(group) {
 			for _, addr := range c.Homes(Voter{group, slot}) {
 				members = append(members, roster.Process{Slot: slot, Addr: addr})
 			}
@@ -50,7 +50,7 @@ func hasMajorityOutside(hosts []string, members []roster.Process) bool {
 			outside[m.Slot] = true
 		}
 	}
-	return len(outside) >= roster.Five.Quorum()
+	return len(outside) > Spare
 }
 
 func hasDataVoter(voters []Voter) bool {

@@ -52,7 +52,7 @@ func TestAPairSharesAsLittleAsItsHostsAllow(t *testing.T) {
 
 func TestNoPlanMixesTheWitnessesHostsWithTheGroups(t *testing.T) {
 	hosts := zonedHosts(12, 3)
-	c := must(Options{Groups: 8, Hosts: hosts[:6], WitnessHosts: hosts[6:]}.Draft(""))
+	c := must(Options{Groups: 8, Hosts: hosts[:6], WitnessHosts: hosts[6:], WitnessSlots: 5}.Draft(""))
 	c = carryOut(t, c, c.Rebalance(hosts))
 	c = carryOut(t, c, must(evacuate(c, hosts[1:11], false)))
 	if c.WitnessesShareHosts() {

@@ -11,7 +11,6 @@ import (
 
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/users"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -84,6 +83,9 @@ func (c *Config) checkEdit(edited *Config) error {
 	}
 	if edited.FormedWitnesses != c.FormedWitnesses {
 		return fmt.Errorf("only `muster resize` changes formed_witnesses in %s: `muster pull` puts the fleet's file back", configFile)
+	}
+	if first := witness.Group(0); edited.Shape(first) != c.Shape(first) {
+		return fmt.Errorf("the fleet's witnesses have %v slots, and only `muster widen` changes that: `muster pull` puts the fleet's file back", c.Shape(first))
 	}
 	if len(edited.WitnessVoters) < len(c.WitnessVoters) {
 		return fmt.Errorf("%s leaves out witness %d, which may keep records: `muster pull` puts the fleet's file back", configFile, len(edited.WitnessVoters))
@@ -237,7 +239,7 @@ func (d *draft) checkHosts(published, edited *Config, force bool) error {
 		case readdressed > Spare:
 			return fmt.Errorf("%d voters of %s would change addresses at once, and commands could not find them: "+
 				"change one host's and restart it, or pass --force and restart each `muster up` by hand", readdressed, witness.GroupName(group))
-		case host > hostBefore || zone > max(zoneBefore, Slots-roster.Five.Quorum()):
+		case host > hostBefore || zone > max(zoneBefore, Spare):
 			return fmt.Errorf("%s would have %d voters on one host, and %d in one zone: "+
 				"choose another host, or pass --force", witness.GroupName(group), host, zone)
 		}

@@ -81,7 +81,7 @@ func (c *Config) Rebalance(hosts []Host) (moves []Relocation) {
 
 // cross gives each of two zones its share, even if a host must take a second voter for that. The preferred leaders move last.
 func (p *planner) cross() {
-	for rank := Slots - 1; rank >= 0 && p.crossing.Exists(); rank-- {
+	for rank := p.slots - 1; rank >= 0 && p.crossing.Exists(); rank-- {
 		p.moveEach(func(v Voter, to *place) bool {
 			then := p.crowding(v, to)
 			return rankOf(v) == rank && then.zone < p.crowding(v, p.at[v]).zone && then.host < Spare
@@ -127,6 +127,7 @@ type planner struct {
 	*Config
 	groups  []int
 	voters  []Voter // of those groups
+	slots   int     // of each
 	targets []*place
 	at      map[Voter]*place
 	// crossing is set if the targets are in just its zones.
@@ -139,7 +140,7 @@ type planner struct {
 type place struct {
 	Host
 	voters int
-	ranks  [Slots]int
+	ranks  [roster.MaxSlots]int
 }
 
 // planners returns one for the witnesses and one for the data groups. Each kind is evened out by itself, since their work is unlike.
@@ -153,14 +154,14 @@ func (c *Config) planners(hosts []Host) []*planner {
 
 // newPlanner is for some groups of one kind, and uses those of the hosts that may run them.
 func newPlanner(c *Config, groups []int, hosts []Host) *planner {
-	p := &planner{Config: c, groups: groups, at: map[Voter]*place{}, zoneLimit: func(string) int { return Slots }}
+	p := &planner{Config: c, groups: groups, at: map[Voter]*place{}, zoneLimit: func(string) int { return roster.MaxSlots }}
 	x := c.crossingWith(hosts)
-	for _, group := range groups {
-		p.voters = slices.AppendSeq(p.voters, VotersOf(group, group+1))
+	if len(groups) > 0 {
+		p.voters, p.slots = c.VotersIn(groups...), c.Shape(groups[0]).Slots()
 	}
 	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return len(groups) == 0 || !c.MayRun(h.Name, groups[0]) })
 	if len(hosts) > 0 {
-		limit := x.zoneLimit(groups[0], hosts)
+		limit := x.zoneLimit(groups[0], c.Shape(groups[0]), hosts)
 		p.crossing, p.zoneLimit = x.over(hosts), func(zone string) int { return max(Spare, limit(zone)) }
 	}
 	places := map[string]*place{}
@@ -185,7 +186,12 @@ func newPlanner(c *Config, groups []int, hosts []Host) *planner {
 	return p
 }
 
-func rankOf(v Voter) int { return (v.Slot + Slots - slotOfRank(v.Group, 0)) % Slots }
+func rankOf(v Voter) int {
+	if v.Slot == roster.SixthSlot {
+		return v.Slot
+	}
+	return (v.Slot + Slots - slotOfRank(v.Group, 0)) % Slots
+}
 
 func (p *planner) count(v Voter, n int) {
 	p.at[v].voters += n
@@ -204,7 +210,7 @@ type crowding struct{ host, zone int }
 
 // crowding returns what that would be with a voter at a place.
 func (p *planner) crowding(v Voter, to *place) (c crowding) {
-	for slot := range Slots {
+	for slot := range p.slots {
 		other := p.at[Voter{v.Group, slot}]
 		if slot != v.Slot && other == to {
 			c.host++
@@ -226,7 +232,7 @@ func (p *planner) harmless(v Voter, to *place) bool {
 // zone that leads, its host, and its zone. The last is least when the two have their single voters in different zones.
 func (p *planner) sharing(v Voter, to *place) (shared [3]int) {
 	w, isWitness := witness.Of(v.Group)
-	for slot := 0; isWitness && slot < Slots; slot++ {
+	for slot := 0; isWitness && slot < p.slots; slot++ {
 		partner := Voter{witness.Group(w ^ 1), slot}
 		other := p.at[partner]
 		if other == to {
@@ -263,7 +269,7 @@ func (p *planner) partPairs() bool {
 // go first, and then their successors, so that those are spread best. It reports whether any has moved.
 func (p *planner) moveEach(allowed func(Voter, *place) bool) bool {
 	before := len(p.moves)
-	for rank := range Slots {
+	for rank := range p.slots {
 		for _, group := range p.groups {
 			v := Voter{group, slotOfRank(group, rank)}
 			cost := func(to *place) []int {

@@ -28,7 +28,7 @@ func (c *Config) roamingNames(group int, others []string) (names []string) {
 			names = append(names, name)
 		}
 	}
-	for slot := range Slots {
+	for slot := range c.row(group) {
 		add(wildcardFor(HostOf(c.Addr(group, slot))))
 	}
 	if domain, ok := serviceDomain(HostOf(c.Addr(group, 0))); ok {

@@ -13,7 +13,7 @@ import (
 )
 
 // Of two zones, one has a majority of each group. Such a fleet is crossed: the first zone has three voters of every data
-// group, and the second has three of every witness. So neither can answer alone. Notes then wait for the voters outside
+// group, and the second has a quorum of every witness. So neither can answer alone. Notes then wait for the voters outside
 // the first (see [Config.FarSite]), and each zone has all that was answered. See journal/two-sites.md.
 
 // A Crossing names the two zones. The zero value is that of any other fleet.
@@ -26,12 +26,12 @@ func (x Crossing) Exists() bool { return x != Crossing{} }
 func (x Crossing) Has(zone string) bool { return zone != "" && (zone == x.First || zone == x.Second) }
 
 // Share is how many voters of a data group or a witness belong in a zone.
-func (x Crossing) Share(group int, zone string) int {
+func (x Crossing) Share(group int, shape roster.Shape, zone string) int {
 	switch {
 	case !x.Has(zone):
 		return 0
 	case (zone == x.Second) == witness.Is(group):
-		return roster.Five.Quorum()
+		return shape.Quorum()
 	}
 	return Spare
 }
@@ -45,11 +45,11 @@ func (x Crossing) over(hosts []Host) Crossing {
 }
 
 // zoneLimit returns the most voters of a group on some hosts that each zone should have.
-func (x Crossing) zoneLimit(group int, hosts []Host) func(zone string) int {
+func (x Crossing) zoneLimit(group int, shape roster.Shape, hosts []Host) func(zone string) int {
 	if x.over(hosts).Exists() {
-		return func(zone string) int { return max(x.Share(group, zone), Spare) }
+		return func(zone string) int { return max(x.Share(group, shape, zone), Spare) }
 	}
-	share := zoneShare(hosts)
+	share := zoneShare(shape, hosts)
 	return func(string) int { return share }
 }
 
@@ -62,13 +62,13 @@ func (x Crossing) breach(excess int) int {
 }
 
 // CheckHosts returns an error unless a data group or a witness can be crossed on some hosts, with a host for each voter.
-func (x Crossing) CheckHosts(group int, hosts []Host) error {
+func (x Crossing) CheckHosts(group int, shape roster.Shape, hosts []Host) error {
 	kind := "group"
 	if witness.Is(group) {
 		kind = "witness"
 	}
 	for _, zone := range []string{x.First, x.Second} {
-		if has, needs := Zones(hosts)[zone], x.Share(group, zone); has < needs {
+		if has, needs := Zones(hosts)[zone], x.Share(group, shape, zone); has < needs {
 			return fmt.Errorf("in two zones, each %s has %d voters in %s, which has hosts for %d: add hosts there", kind, needs, zone, has)
 		}
 	}
@@ -79,7 +79,7 @@ func (x Crossing) CheckHosts(group int, hosts []Host) error {
 // The fleet's other hosts tell whether it has several zones.
 func (x Crossing) CheckLayout(group int, hosts, others []Host) error {
 	if x.Exists() && len(Zones(hosts)) < FewestDomains {
-		return x.CheckHosts(group, hosts)
+		return x.CheckHosts(group, roster.Five, hosts)
 	}
 	return cmp.Or(CheckSpread(hosts), CheckZoneLoss(hosts, others))
 }
@@ -147,13 +147,13 @@ func (c *Config) mayCross() bool {
 	return c.SecondSite != "async" && c.HasWitnesses() && (len(c.PodZones) > 0 || len(c.Zones) > 1 && !c.IsScheduled())
 }
 
-// majorityZone returns the zone with most of a group's homes, and their number, if that is three or more.
+// majorityZone returns the zone with most of a group's homes, and their number, if that is a quorum.
 func (c *Config) majorityZone(group int) (zone string, voters int) {
 	in := map[string]int{}
 	for _, addr := range c.row(group) {
 		z := c.HostAt(addr).Zone
 		in[z]++
-		if in[z] >= roster.Five.Quorum() {
+		if c.Shape(group).Commits(in[z]) {
 			zone, voters = z, in[z]
 		}
 	}
@@ -235,7 +235,7 @@ func (c *Config) PinnedZone(v Voter) string {
 	switch {
 	case len(c.PodZones) == 0:
 		return ""
-	case (v.Slot < roster.Five.Quorum()) == witness.Is(v.Group):
+	case (v.Slot < roster.Five.Quorum() || v.Slot == roster.SixthSlot) == witness.Is(v.Group):
 		return c.PodZones[1]
 	}
 	return c.PodZones[0]
@@ -288,7 +288,7 @@ func (c *Config) renderTwoSites() (text string) {
 		text = fmt.Sprintf("\n# In two zones, \"sync\" saves each write in both, and \"async\" may lose writes with one.\nsecond_site = %q\n", c.SecondSite)
 	}
 	if len(c.PodZones) > 0 {
-		text += fmt.Sprintf("\n# Three pods of each group run in the first zone, and three of each witness in the second.\npod_zones = [%s]\n", quoted(c.PodZones))
+		text += fmt.Sprintf("\n# Three pods of each group run in the first zone, and all but two of each witness in the second.\npod_zones = [%s]\n", quoted(c.PodZones))
 	}
 	return text
 }

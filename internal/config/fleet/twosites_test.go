@@ -16,7 +16,7 @@ func wantCrossed(t *testing.T, c *Config, x Crossing, when string) {
 	}
 	for v := range c.Everyone() {
 		zone, voters := c.majorityZone(v.Group)
-		if voters != x.Share(v.Group, zone) || voters != roster.Five.Quorum() {
+		if voters != x.Share(v.Group, c.Shape(v.Group), zone) || voters != c.Shape(v.Group).Quorum() {
 			t.Fatalf("[uncrossed] %s, %v has %d of %v in %s", when, witness.GroupName(v.Group), voters, c.row(v.Group), zone)
 		}
 		if witness.Is(v.Group) {

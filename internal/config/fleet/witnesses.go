@@ -7,10 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
-// A witness is a group of five voters that keeps records of the data groups (see package witness). Witnesses 0 and 1
+// A witness is a group of five or six voters that keeps records of the data groups (see package witness). Witnesses 0 and 1
 // are a pair, and so are 2 and 3. Wherever this package takes a group's number, it also takes a [witness.Group].
 
 // groupsPerPair is the most data groups that a new fleet gives to one pair. See journal/witnesses.md.
@@ -29,8 +30,7 @@ func (c *Config) WitnessGroups() (groups []int) {
 
 // Everyone yields the voters of the witnesses, and then those of [Config.All].
 func (c *Config) Everyone() iter.Seq[Voter] {
-	witnesses := VotersOf(witness.Group(0), witness.Group(len(c.WitnessVoters)))
-	return slices.Values(slices.AppendSeq(slices.Collect(witnesses), c.All()))
+	return slices.Values(slices.AppendSeq(c.VotersIn(c.WitnessGroups()...), c.All()))
 }
 
 // WitnessesInUse counts the first witnesses, among which the groups are dealt out.
@@ -90,8 +90,8 @@ func (c *Config) checkWitnesses() error {
 		return fmt.Errorf("formed_witnesses is %d, which does not suit witness_voters: put back what `muster resize` wrote, and finish that resize", c.FormedWitnesses)
 	}
 	for w, addrs := range c.WitnessVoters {
-		if len(addrs) != Slots {
-			return fmt.Errorf("witness_voters lists %d addresses for witness %d: it must list %d", len(addrs), w, Slots)
+		if len(addrs) != c.Shape(witness.Group(w)).Slots() {
+			return fmt.Errorf("witness_voters lists %d addresses for witness %d: it must list 5 for every witness, or 6 for every one", len(addrs), w)
 		}
 	}
 	return nil
@@ -115,19 +115,19 @@ func (o Options) MostWitnessPairs() int {
 
 // PlaceWitnesses gives the voters of so many witnesses their addresses. On each host their ports
 // go down from the base port, so that those of the data groups do not depend on them.
-func PlaceWitnesses(count int, hosts []Host, basePort int) [][]string {
-	return Crossing{}.placeWitnesses(count, hosts, basePort)
+func PlaceWitnesses(count int, shape roster.Shape, hosts []Host, basePort int) [][]string {
+	return Crossing{}.placeWitnesses(count, shape, hosts, basePort)
 }
 
-func (x Crossing) placeWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
+func (x Crossing) placeWitnesses(count int, shape roster.Shape, hosts []Host, basePort int) (rows [][]string) {
 	voters, leaders := map[Host]int{}, map[Host]int{}
 	var partner []Host
 	for w := range count {
 		if w%2 == 0 {
 			partner = nil
 		}
-		chosen := x.over(hosts).chooseWitnessHosts(hosts, partner, voters, leaders)
-		var bySlot [Slots]Host
+		chosen := x.over(hosts).chooseWitnessHosts(shape, nil, hosts, partner, voters, leaders)
+		bySlot := make([]Host, len(chosen))
 		for rank, h := range chosen {
 			bySlot[slotOfRank(witness.Group(w), rank)] = h
 		}
@@ -152,26 +152,31 @@ func witnessCeiling(basePort int) int {
 	return basePort
 }
 
-// chooseWitnessHosts returns the hosts of one witness, the best leader first. It is spread as a data group is. Beyond that it
+// chooseWitnessHosts adds to the chosen hosts of one witness until it has all, the best leader first. It is spread as a data group is. Beyond that it
 // shares no host with its partner, leads from another zone, and has its fewest voters in another, so that few faults stop both.
-// A leader sends four copies of all that its groups write, so leaders are spread too. It counts the new one in leaders.
-func (x Crossing) chooseWitnessHosts(hosts, partner []Host, voters, leaders map[Host]int) (chosen []Host) {
-	limit := x.zoneLimit(witness.Group(0), hosts)
+// A leader sends each follower all that its groups write, so leaders are spread too. It counts the new one in leaders.
+func (x Crossing) chooseWitnessHosts(shape roster.Shape, chosen, hosts, partner []Host, voters, leaders map[Host]int) []Host {
+	limit := x.zoneLimit(witness.Group(0), shape, hosts)
 	objections := func(h Host) []int {
 		sameHost, sameZone := CountNear(h, chosen)
 		partnersHost, partnersZone := CountNear(h, partner)
-		leadersZone, leads := 0, 0
+		leadersZone, leads, zoneLeads := 0, 0, 0
 		if len(chosen) == 0 {
 			_, leadersZone = CountNear(h, partner[:min(len(partner), 1)])
 			leads = leaders[h]
+			for other, n := range leaders { // five slots take turns by themselves, since one zone has fewer of each witness
+				if shape == roster.Six && other.Zone == h.Zone {
+					zoneLeads += n
+				}
+			}
 			if x.Exists() { // both are led from their majority
-				leadersZone = -x.Share(witness.Group(0), h.Zone)
+				leadersZone = -x.Share(witness.Group(0), shape, h.Zone)
 			}
 		}
 		excess := sameZone / limit(h.Zone)
-		return []int{x.breach(excess), sameHost, excess, leadersZone, partnersHost, leads, sameZone + partnersZone, voters[h]}
+		return []int{x.breach(excess), sameHost, excess, leadersZone, zoneLeads, partnersHost, leads, sameZone + partnersZone, voters[h]}
 	}
-	for len(chosen) < Slots {
+	for len(chosen) < shape.Slots() {
 		chosen = append(chosen, slices.MinFunc(hosts, func(a, b Host) int { return slices.Compare(objections(a), objections(b)) }))
 	}
 	leaders[chosen[0]]++

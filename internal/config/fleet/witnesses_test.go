@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -88,7 +89,7 @@ func TestNoHostLeadsTwoWitnessesIfThereAreEnough(t *testing.T) {
 			hosts = append(hosts, Host{fmt.Sprint("h", n), fmt.Sprint("z", n%3)})
 		}
 		leaders := map[string]int{}
-		for w, row := range PlaceWitnesses(witnesses, hosts, DefaultBasePort) {
+		for w, row := range PlaceWitnesses(witnesses, roster.Five, hosts, DefaultBasePort) {
 			leaders[HostOf(row[slotOfRank(witness.Group(w), 0)])]++
 		}
 		if len(leaders) != witnesses {
@@ -117,7 +118,7 @@ func TestBadWitnessesInTheFileAreExplained(t *testing.T) {
 }
 
 func TestWitnessesLeaveThePagesPortFree(t *testing.T) {
-	for _, addr := range slices.Concat(PlaceWitnesses(2, zonedHosts(5, 0), DefaultBasePort)...) {
+	for _, addr := range slices.Concat(PlaceWitnesses(2, roster.Five, zonedHosts(5, 0), DefaultBasePort)...) {
 		if _, port, _ := SplitAddr(addr); port+PortsPerVoter > pagePort {
 			t.Errorf("a witness's voter is at %s", addr)
 		}

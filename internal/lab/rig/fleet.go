@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/roster"
 )
 
 const (
@@ -63,6 +64,8 @@ type Options struct {
 	Network *Network
 	// Pods starts every voter from the output of `muster manifests`. It needs a Network.
 	Pods bool
+	// WitnessShape is for a fleet on loopback.
+	WitnessShape roster.Shape
 	// Unenrolled makes a fleet with no witnesses, which an earlier release can run.
 	Unenrolled bool
 	// Detach lets the voters outlive this process.
@@ -169,7 +172,7 @@ func (f *Fleet) letLeadersSettle(groups [][]*Process) {
 // StartGroup starts a group's voters at home, and returns them by slot.
 func (f *Fleet) StartGroup(group int) (voters []*Process) {
 	f.t.Helper()
-	for slot := range fleet.Slots {
+	for slot := range f.Config.Shape(group).Slots() {
 		voters = append(voters, f.Start(f.Home(group, slot)))
 	}
 	return voters

@@ -106,7 +106,7 @@ func (f *Fleet) spread(total int) (voters [][]string) {
 	for len(voters) < total {
 		groups, below := min(groupsInARun, total-len(voters)), 0
 		if f.basePort == 0 {
-			below = f.witnessCount() * blockPorts
+			below = f.witnessCount() * f.WitnessShape.Slots() * fleet.PortsPerVoter
 		}
 		base := f.reserve(below+groups*blockPorts) + below
 		f.basePort = cmp.Or(f.basePort, base)

@@ -31,7 +31,7 @@ func (f *Fleet) Enlarge(groups int) (added [][]*Process) {
 	}
 	f.Reload()
 	for _, group := range f.Config.WitnessGroups()[len(old.WitnessVoters):] {
-		for v := range fleet.VotersOf(group, group+1) {
+		for _, v := range f.Config.VotersIn(group) {
 			f.homes[v] = f.homes[fleet.Voter{Group: witness.Group(0), Slot: v.Slot}]
 		}
 		f.Witnesses = append(f.Witnesses, f.StartGroup(group))

@@ -20,7 +20,7 @@ func (f *Fleet) witnessCount() int {
 
 // layOutWitnesses is layOut for the witnesses. Their ports are below the first group's, as after `muster init`.
 func (f *Fleet) layOutWitnesses() [][]string {
-	voters := f.settle(witness.Group(0), fleet.PlaceWitnesses(f.witnessCount(), f.machines(), f.basePort))
+	voters := f.settle(witness.Group(0), fleet.PlaceWitnesses(f.witnessCount(), f.WitnessShape, f.machines(), f.basePort))
 	if f.Pods {
 		return kube.WitnessAddresses(f.witnessCount(), "core", fleet.DefaultBasePort)
 	}

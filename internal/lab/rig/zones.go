@@ -27,8 +27,11 @@ func (f *Fleet) Deploy(zones []string, initFlags ...string) *Zones {
 	for i, zone := range zones {
 		hosts = append(hosts, f.Network.Hosts[i]+"@"+zone)
 	}
+	if !slices.Contains(initFlags, "--witness-hosts") {
+		initFlags = append(initFlags, "--witnesses-share-hosts")
+	}
 	f.must(os.RemoveAll(f.Config.Dir))
-	f.MustRun("init", append(initFlags, "--witnesses-share-hosts", "--groups", strconv.Itoa(f.Groups), "--hosts", strings.Join(hosts, ","))...)
+	f.MustRun("init", append(initFlags, "--groups", strconv.Itoa(f.Groups), "--hosts", strings.Join(hosts, ","))...)
 	f.Reload()
 	z := &Zones{Fleet: f, ups: map[string]*exec.Cmd{}}
 	z.Install(z.Outside()...)

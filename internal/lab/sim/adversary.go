@@ -42,10 +42,12 @@ type adversary struct {
 	// address. If two slots did, and lost their names, they could never meet.
 	natted int
 
+	// once, if set, is called as the faults begin.
+	once func()
 	// allies attack the group's witnesses.
 	allies []*adversary
 
-	backups       [roster.DataSlots][]*Directory
+	backups       [roster.MaxSlots][]*Directory
 	blackoutUntil time.Duration
 }
 
@@ -80,6 +82,9 @@ func (m *adversary) begin() {
 		ally.begin()
 	}
 	m.planRollback()
+	if m.once != nil {
+		m.once()
+	}
 }
 
 func newAdversary(w *World) *adversary {
@@ -104,7 +109,7 @@ func newAdversary(w *World) *adversary {
 		aimed: pick(r, 0, 0.01, 0.05), midCall: pick(r, 0, 0.0003, 0.002),
 		loss: pick(r, 0, 0, 0.01, 0.1), repeat: pick(r, 0, 0.02), late: pick(r, 0, 0.005, 0.05), lateCall: pick(r, 0, 0, 0.05, 0.3),
 		lies: pick(r, 0, 0, 0.3), reckless: r.chance(0.15), harmless: r.chance(0.15), keepsZombies: r.chance(0.3),
-		namesakes: pick(r, 0, 0.5, 1, 1), newIPs: pick(r, 0, 0.5, 1), lateNames: pick(r, 0, 0.3, 1), natted: r.IntN(2 * roster.DataSlots),
+		namesakes: pick(r, 0, 0.5, 1, 1), newIPs: pick(r, 0, 0.5, 1), lateNames: pick(r, 0, 0.3, 1), natted: r.IntN(2 * w.slots()),
 	}
 	for len(m.menu) == 0 {
 		for i := range faults {
@@ -178,7 +183,7 @@ func (m *adversary) strike(p *Process) bool {
 	if !p.up() || f.spoils > 0 && !m.maySpoil(p.Slot, p.Slot+f.spoils-1) {
 		return false
 	}
-	if m.ManualRollCall && f.deadly && m.seatedVoters() <= roster.Five.Quorum()+1 && m.rng.chance(0.8) {
+	if m.ManualRollCall && f.deadly && m.seatedVoters() <= m.Shape.Quorum()+1 && m.rng.chance(0.8) {
 		return false // with no roll calls, a lost majority ends the interesting part of a run
 	}
 	m.note(p, "fault: "+f.name)
@@ -189,7 +194,7 @@ func (m *adversary) strike(p *Process) bool {
 // maySpoil reports whether two slots, or one named twice, may be made unsound.
 func (m *adversary) maySpoil(a, b int) bool {
 	const crowd = 4
-	unsound := m.Unsound(a, b%roster.DataSlots)
+	unsound := m.Unsound(a, b%m.slots())
 	switch {
 	case len(m.inSlot(a)) >= crowd:
 		return false
@@ -221,7 +226,7 @@ func (m *adversary) seatedVoters() int {
 
 // maintain is an operator who repairs slots now and then, so that they can be made unsound again.
 func (m *adversary) maintain() {
-	slot := m.rng.IntN(roster.DataSlots)
+	slot := m.rng.IntN(m.slots())
 	if m.rng.chance(0.7) && !m.keepsZombies {
 		m.keepOne(slot)
 	}

@@ -64,7 +64,7 @@ func (r *referee) commitLate(p *Process, e voter.Event, c *committed) {
 	same := c.inherited.GetTerm() == e.Term && bytes.Equal(c.inherited.GetData(), data)
 	r.require(same, "fork", "%v applied entry %d of term %d, and the next era went on from one of term %d", p, index, e.Term, c.inherited.GetTerm())
 	slots := r.durableOn(e.Roster, data)
-	r.require(slots >= roster.Five.Quorum(), "thin-commit", "%v applied entry %d, which its era's incarnations of only %d slots have synced", p, index, slots)
+	r.require(slots >= quorumOf(e.Roster), "thin-commit", "%v applied entry %d, which its era's incarnations of only %d slots have synced", p, index, slots)
 	c.term, c.data = e.Term, data
 	r.world.note(p, "roll call: the older era applied what the newer had inherited")
 }
@@ -99,7 +99,7 @@ func (r *referee) enterEra(p *Process, era uint64) {
 	}
 	r.history = append(r.history[:f.Index], committed{term: era})
 	r.last, r.roster = storage.EntryID{Term: era, Index: f.Index}, founded
-	for slot := range r.silent {
+	for slot := range founded.Slots() {
 		r.seated(slot)
 	}
 	r.world.milestone(p, "roll call: era in effect")
@@ -109,7 +109,7 @@ func (r *referee) enterEra(p *Process, era uint64) {
 func (r *referee) commit(p *Process, e voter.Event) {
 	data, index := e.Entry.GetData(), e.Entry.GetIndex()
 	slots := r.durableOn(&r.roster, data)
-	r.require(slots >= roster.Five.Quorum(), "thin-commit", "%v applied entry %d, which the current incarnations of only %d slots have synced", p, index, slots)
+	r.require(slots >= quorumOf(&r.roster), "thin-commit", "%v applied entry %d, which the current incarnations of only %d slots have synced", p, index, slots)
 	if e.Entry.GetType() == pb.EntryNormal && len(data) > 0 {
 		r.checkProposer(p, e)
 		if r.world.fleet == nil {
@@ -153,6 +153,15 @@ func (r *referee) checkAppend(p *Process, m *pb.Message) {
 	}
 }
 
+// quorumOf has numbers of its own, so that no mistake in [roster.Shape] goes unnoticed. While a
+// witness is widened, a leader may have been elected before it knew of that.
+func quorumOf(members *roster.Roster) int {
+	if members.Seats[5].Voter.Exists() && !members.Widening {
+		return 4
+	}
+	return 3
+}
+
 // durableOn counts slots whose voter has synced these bytes. A retired voter
 // counts until its successor is seated, and the successor only from then on.
 func (r *referee) durableOn(members *roster.Roster, data []byte) (slots int) {
@@ -164,7 +173,7 @@ func (r *referee) durableOn(members *roster.Roster, data []byte) (slots int) {
 				slots++
 			}
 		}
-		if slots >= roster.Five.Quorum() {
+		if slots >= quorumOf(members) {
 			break
 		}
 	}

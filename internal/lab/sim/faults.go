@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/memfs"
-	"example.com/muster/internal/protocol/roster"
 )
 
 // A fault is one thing that can be done to a process or its surroundings.
@@ -152,7 +151,7 @@ func (m *adversary) partition(chance float64) {
 func (m *adversary) island(victim *Process) {
 	var two []*Process
 	for _, p := range m.processes {
-		if m.backUp(p); (p.Slot == victim.Slot || p.Slot == (victim.Slot+1)%roster.DataSlots) && p != m.Leader() {
+		if m.backUp(p); (p.Slot == victim.Slot || p.Slot == (victim.Slot+1)%m.slots()) && p != m.Leader() {
 			two = append(two, p)
 		}
 	}
@@ -193,7 +192,7 @@ func (m *adversary) replace(p *Process) {
 }
 
 func (m *adversary) swap(p *Process) {
-	p.Dir.Swap(pick(m.rng, m.inSlot((p.Slot+1)%roster.DataSlots)...).Dir)
+	p.Dir.Swap(pick(m.rng, m.inSlot((p.Slot+1)%m.slots())...).Dir)
 	if m.rng.chance(0.5) {
 		m.reboot(p, p.Dir)
 	}
@@ -226,7 +225,7 @@ func (m *adversary) planRollback() {
 		backups := m.backups
 		m.later(m.rng.span(100*ms, 2*second, 4*second), func() {
 			m.note("operator", "fault: the group is rolled back")
-			spared := m.rng.IntN(2 * roster.DataSlots)
+			spared := m.rng.IntN(2 * m.slots())
 			for _, p := range m.Processes() {
 				if old := backups[p.Slot]; p.Slot != spared && len(old) > 0 {
 					m.reboot(p, old[len(old)-1].Copy())

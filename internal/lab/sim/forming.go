@@ -17,30 +17,46 @@ import (
 // operatorKey signs the orders of every world.
 var operatorKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
-// Boot starts a process in each slot, on an empty directory.
+// Boot starts a process in each slot, on an empty directory, and returns the first five.
 func (w *World) Boot() (five [roster.DataSlots]*Process) {
 	w.chooseKind()
 	for slot := range five {
-		at := Place{Slot: slot, Dir: w.NewDirectory(), addr: homeAddr(slot), bound: boundAddr(w.newName()), socket: &socket{}}
-		if w.Wildcards {
-			at = at.Binding(wildcard)
-		}
-		five[slot] = w.Start(at)
+		five[slot] = w.startAtHome(slot)
+	}
+	if w.Shape == roster.Six {
+		w.startAtHome(roster.SixthSlot)
 	}
 	w.After(2*second, w.gossip)
 	return five
 }
 
+func (w *World) startAtHome(slot int) *Process {
+	at := Place{Slot: slot, Dir: w.NewDirectory(), addr: homeAddr(slot), bound: boundAddr(w.newName()), socket: &socket{}}
+	if w.Wildcards {
+		at = at.Binding(wildcard)
+	}
+	return w.Start(at)
+}
+
+// Widen gives a witness a sixth slot in fleet.toml, which those that run do not read, and starts its process.
+func (w *World) Widen() *Process {
+	w.Shape = roster.Six
+	p := w.startAtHome(roster.SixthSlot)
+	w.referee.speakers[p.Slot] = &bootKey{process: p, lineage: p.Dir.lineage} // any other directory is unsound
+	return p
+}
+
 // Form creates the group, and returns its processes by slot. The first leads.
 func (w *World) Form() (a, b, c, d, e *Process) {
 	five := w.Boot()
+	booted := slices.Clone(w.processes[len(w.processes)-w.slots():])
 	defer w.Catch(func(p Packet) bool { return p.From.Slot != 0 && p.holds(pb.MsgPreVote) }).Lift()
 	w.Await("the group is formed", func() bool {
 		if w.referee.term == 0 {
 			w.Order(orders.Form, five[0])
 			w.Within(second, func() bool { return w.referee.term != 0 })
 		}
-		return w.Leader() != nil && !slices.ContainsFunc(five[:], func(p *Process) bool { return !p.Seated() })
+		return w.Leader() != nil && !slices.ContainsFunc(booted, func(p *Process) bool { return !p.Seated() })
 	})
 	return five[0], five[1], five[2], five[3], five[4]
 }

@@ -1,6 +1,9 @@
 package sim
 
-import "example.com/muster/internal/store/witness"
+import (
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
+)
 
 // A Kind is what a world's group is, which decides how it restarts.
 type Kind int
@@ -13,9 +16,11 @@ const (
 	LoneWitness
 	// Unenrolled is a data group of an earlier release, which has no records yet and serves without receipts.
 	Unenrolled
+	// LoneWitnessOfSix is a LoneWitness with six slots.
+	LoneWitnessOfSix
 )
 
-func (k Kind) String() string { return [...]string{"data", "witness", "unenrolled"}[k] }
+func (k Kind) String() string { return [...]string{"data", "witness", "unenrolled", "six"}[k] }
 
 // leftItsKindOpen is counted in a run whose script would do for any kind of group.
 const leftItsKindOpen = "run: seeds whose script chose no kind of group"
@@ -28,6 +33,8 @@ func (w *World) Be(kind Kind) {
 		w.AddWitnesses(2)
 	case LoneWitness:
 		w.group = witness.Group(0)
+	case LoneWitnessOfSix:
+		w.group, w.Shape = witness.Group(0), roster.Six
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 )
@@ -58,11 +57,11 @@ func (w *World) settleBesideHungDisk() {
 	w.tally["end: beside a disk that still hangs"]++
 	heir, began := hung.Twin(w.NewDirectory()), w.now
 	works := func(p *Process) bool { return p != hung && p.Seated() && p.Is(voter.Serving)() }
-	for len(slices.DeleteFunc(w.Processes(), func(p *Process) bool { return !works(p) })) < roster.DataSlots {
+	for len(slices.DeleteFunc(w.Processes(), func(p *Process) bool { return !works(p) })) < w.slots() {
 		if w.now > began+patience+w.allowanceForDisks() {
 			w.Fail("liveness", "the group has not recovered beside a disk that hangs%s", w.describe())
 		}
-		if heir.Is(voter.RecoveryRequired)() && w.referee.silentSlots()+1 >= roster.Five.Quorum() {
+		if heir.Is(voter.RecoveryRequired)() && w.Shape.Commits(w.referee.silentSlots()+1) {
 			break // with the hung process, three may be unaccounted for
 		}
 		if heir.Is(voter.Refused)() || heir.isHeldOff() {

@@ -140,7 +140,7 @@ func (n *Network) overWire(m message.Message) message.Message {
 		return m
 	}
 	encoded := message.Append(nil, m)
-	parsed, err := message.Parse(encoded, roster.Five)
+	parsed, err := message.Parse(encoded, roster.Widest(n.world.group))
 	if err != nil || len(encoded) > peer.MaxMessage {
 		n.world.Fail("wire", "a %T of %d bytes does not survive the wire: %v", m.Body, len(encoded), err)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/orders"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -50,7 +49,7 @@ func (w *World) settleVoters() {
 }
 
 func (w *World) leaveFiveMended() {
-	for slot := range roster.DataSlots {
+	for slot := range w.slots() {
 		w.keepOne(slot)
 	}
 	for _, p := range w.Processes() {

@@ -10,7 +10,6 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -57,7 +56,7 @@ func (w *World) look() *admin.Group {
 			answers = append(answers, admin.Answer{Addr: p.knownAs(), Status: status})
 		}
 	}
-	return admin.GroupFromAnswers(w.group, make([]string, roster.DataSlots), answers)
+	return admin.GroupFromAnswers(w.group, make([]string, w.slots()), answers)
 }
 
 func (w *World) lookAtFleet() (groups []*admin.Group) {

@@ -10,7 +10,7 @@ import (
 	"example.com/muster/internal/store/witness"
 )
 
-// A Witness is a group of five production voters that keeps a data group's record. It is a World of its
+// A Witness is a group of production voters that keeps a data group's record. It is a World of its
 // own, on the same clock, so a script can do to its processes and disks whatever it can do to the data group's.
 // Its other fields are about the way to it, which no partition within either group affects.
 type Witness struct {
@@ -37,6 +37,8 @@ type witnessing struct {
 	Configured []int
 	// WitnessesLevel, if set, is the feature level at which further witnesses are formed.
 	WitnessesLevel int
+	// WitnessesShape is that of further witnesses.
+	WitnessesShape roster.Shape
 	queryTraps     []*QueryTrap
 	// groupPass is the group's, as of its last note.
 	groupPass witness.Pass
@@ -56,7 +58,7 @@ func (w *World) AddWitnesses(count int) []*Witness {
 	for range count {
 		x := &Witness{World: newWorld(Options{Trace: w.trace, Digest: w.fingerprint.Hash}), Number: len(w.Witnesses)}
 		x.agenda, x.rng, x.group, x.ward = w.agenda, w.rng, witness.Group(x.Number), w
-		x.Limits.Large, x.Level = w.Limits.Large, w.WitnessesLevel
+		x.Limits.Large, x.Level, x.Shape = w.Limits.Large, w.WitnessesLevel, w.WitnessesShape
 		x.receiptAt, w.Witnesses = map[*Process]time.Duration{}, append(w.Witnesses, x)
 		if configure {
 			w.Configured = append(w.Configured, x.Number)

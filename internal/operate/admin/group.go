@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -124,6 +125,11 @@ func GroupFromAnswers(number int, homes []string, answers []Answer) *Group {
 		g.Roster, g.Era, g.Sessions, g.History = *freshest.Roster, freshest.Era, freshest.Sessions, freshest.Roster.History
 		g.Restore, g.Latest = freshest.Restore, freshest
 	}
+	if len(homes) == fleet.Slots && g.IsWitness() { // it may have been widened since this folder was
+		if g.Roster.Shape() == roster.Six || slices.ContainsFunc(g.Others, func(p Process) bool { return p.Slot == roster.SixthSlot }) {
+			homes = append(slices.Clip(homes), g.Roster.Seats[roster.SixthSlot].Voter.Addr)
+		}
+	}
 	for slot, home := range homes {
 		g.Slots = append(g.Slots, g.takeOccupant(slot, home, answers))
 	}
@@ -225,6 +231,14 @@ func (g *Group) CountSlots(test func(Process) bool) (n int) {
 }
 
 func (g *Group) HasSlotDown() bool { return g.CountSlots(Process.Runs) < len(g.Slots) }
+
+// LacksFiveSlots is HasSlotDown for a roll call, which a witness of six can hold without one, unless it is being widened.
+func (g *Group) LacksFiveSlots() bool {
+	if g.Roster.Widening {
+		return slices.ContainsFunc(g.Slots[:roster.SixthSlot], func(p Process) bool { return !p.Runs() })
+	}
+	return g.CountSlots(Process.Runs) < roster.RollCallSlots
+}
 
 // Leader returns the process that says that it leads, in the latest term, or nil.
 func (g *Group) Leader() (leader *Process) {

@@ -145,7 +145,7 @@ func (c *Client) search(ctx context.Context, group int) []Answer {
 			}
 		}
 	}
-	for v := range fleet.VotersOf(group, group+1) {
+	for _, v := range c.Config.VotersIn(group) {
 		ask(c.Config.Homes(v))
 	}
 	homes := len(asked)
@@ -318,7 +318,7 @@ func (c *Client) Status(ctx context.Context, addr string, group int) (*adminapi.
 		return nil, err
 	}
 	s.Skew = SkewOf(response.Header, asked, time.Now())
-	if s.Fleet != c.Config.Name || s.Group != group || c.Config.Has(0, s.Slot) != nil {
+	if s.Fleet != c.Config.Name || s.Group != group || !roster.Widest(group).Has(s.Slot) {
 		return nil, fmt.Errorf("%s is taken by %v of %s", addr, fleet.Voter{Group: s.Group, Slot: s.Slot}, s.Fleet)
 	}
 	if response.TLS != nil {

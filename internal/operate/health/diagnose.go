@@ -90,7 +90,7 @@ func groupProblem(c *admin.Client, g *admin.Group, witnesses ...*admin.Group) ad
 		p.Command = c.Command("restore", "--from FOLDER")
 		return p.OrMany("groups are closed for a restore")
 	case g.Health == admin.Emptied:
-		p.What = "it was formed, and now all five of its disks are empty"
+		p.What = fmt.Sprintf("it was formed, and now all %v of its disks are empty", g.Shape())
 		p.Advice = "Check the mounts, or restore the disks. To start it again with no sessions:"
 		p.Many = admin.Remedy{What: "groups were formed, and now all their disks are empty", Advice: "Check the mounts, or restore the disks. To start them again with no sessions:", Command: c.Command("recover", "--all")}
 	case g.Health == admin.Unformed:
@@ -106,7 +106,7 @@ func groupProblem(c *admin.Client, g *admin.Group, witnesses ...*admin.Group) ad
 		p.Many = admin.Remedy{What: "groups send their clients where they are not served", Advice: "If it lasts, check where the voters' names lead. For one group's details:", Command: c.Command("status", "--group G")}
 	case g.Health == admin.Unavailable && g.Answers():
 		p.What = "it has no leader"
-		p.Advice, p.Command = "It goes on by itself when three live voters can reach each other, or all five slots have a process.", ""
+		p.Advice, p.Command = "It goes on by itself when "+g.Shape().QuorumInWords()+" live voters can reach each other, or five slots have a process.", ""
 		p.Many = admin.Remedy{What: "groups have no leader", Advice: "Each goes on by itself when three live voters can reach each other, or all five slots have a process.", Command: ""}
 	case g.Health == admin.Unavailable && g.CountSlots(admin.Process.Withholds) == 0 && g.CountSlots(isHiddenByDNS) == 0:
 		p.What, p.Command = "none of its voters answers, so its sessions are unavailable", ""

@@ -129,7 +129,7 @@ func locate(c *admin.Client, processes []admin.Process) {
 }
 
 func Total(groups []*admin.Group) Totals {
-	t := Totals{Health: admin.Healthy, Groups: len(groups), Voters: len(groups) * fleet.Slots, Builds: map[string]int{}}
+	t := Totals{Health: admin.Healthy, Groups: len(groups), Builds: map[string]int{}}
 	t.Rollback = admin.RollbackOf(groups)
 	turnedAway := 0
 	for _, g := range groups {
@@ -140,6 +140,7 @@ func Total(groups []*admin.Group) Totals {
 		if g.Health.Serving() {
 			t.GroupsServing++
 		}
+		t.Voters += len(g.Slots)
 		t.VotersServing += g.CountSlots(admin.Process.Serves)
 		t.Sessions += g.Sessions
 		for _, p := range g.Slots {

@@ -13,12 +13,12 @@ func (in *inspection) sharing() (Result, []admin.Problem) {
 	} else if !in.WitnessesShareHosts {
 		return Passed, nil
 	}
-	end, publish := "add five hosts with `muster host add --for-witnesses`, and run `muster rebalance`", "run `muster apply`"
+	end, publish := "add a host for each slot of a witness with `muster host add --for-witnesses`, and run `muster rebalance`", "run `muster apply`"
 	if _, onKubernetes := kube.Namespace(in.Config); onKubernetes {
 		end, publish = "roll out manifests that were made with --witness-nodes", "apply the manifests"
 	} else if !in.Config.WitnessesShareHosts() {
 		end = "move the witnesses' hosts to other machines"
-	} else if len(in.Config.WitnessHosts) >= fleet.Slots {
+	} else if len(in.Config.WitnessHosts) >= len(in.Witnesses[0].Slots) {
 		end = "run `muster rebalance`"
 	}
 	p := admin.Problem{

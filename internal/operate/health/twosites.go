@@ -53,17 +53,17 @@ func (in *inspection) uncrossed(x fleet.Crossing, g *admin.Group) admin.Problem 
 		}
 		voters[zone]++
 	}
-	isOverShare := func(zone string) bool { return voters[zone] > max(x.Share(g.Number, zone), fleet.Spare) }
+	isOverShare := func(zone string) bool { return voters[zone] > max(x.Share(g.Number, g.Shape(), zone), fleet.Spare) }
 	if voters[""] == 0 && !slices.ContainsFunc(g.Slots, func(p admin.Process) bool { return isOverShare(p.Zone) }) {
 		return admin.Problem{}
 	}
 	p := admin.Problem{
 		What: fmt.Sprintf("it should have %d voters in zone %s and %d in %s, so that neither zone's loss takes saved writes along",
-			x.Share(g.Number, x.First), x.First, x.Share(g.Number, x.Second), x.Second),
+			x.Share(g.Number, g.Shape(), x.First), x.First, x.Share(g.Number, g.Shape(), x.Second), x.Second),
 		Advice: "To move them:", Command: in.Command("rebalance", ""),
 	}
 	hosts := slices.DeleteFunc(in.Config.Destinations(), func(h fleet.Host) bool { return !in.Config.MayRun(h.Name, g.Number) })
-	switch err := x.CheckHosts(g.Number, hosts); {
+	switch err := x.CheckHosts(g.Number, g.Shape(), hosts); {
 	case len(in.Config.PodZones) > 0:
 		p.Advice, p.Command = "Replace the pods with `muster upgrade --manifests`. If one then waits because its volume is in the other zone, delete its claim and the pod.", ""
 	case voters[""] > 0:

@@ -35,9 +35,9 @@ func witnessProblem(c *admin.Client, g *admin.Group) admin.Problem {
 	switch {
 	case g.Health == admin.Emptied:
 		p.Advice = "Check the mounts. Never restore a witness's disks. To start it again with no records, which its groups then replace:"
-	case g.Health == admin.Latched && g.HasSlotDown() && !c.Config.Local() && c.Config.Bundle() != nil:
+	case g.Health == admin.Latched && g.LacksFiveSlots() && !c.Config.Local() && c.Config.Bundle() != nil:
 		down := g.Slots[slices.IndexFunc(g.Slots, func(p admin.Process) bool { return !p.Runs() })]
-		p.Advice = "Neither a restart nor a recovery can do without a process in every slot: start the missing voters. To go on without their hosts, run for each:"
+		p.Advice = "Neither a restart nor a recovery can do without processes in five slots: start the missing voters. To go on without their hosts, run for each:"
 		p.Command = c.Command("site lose", "%s", fleet.HostOf(down.Addr))
 	case !g.Answers() && p.What != "":
 		p.What, p.Advice, p.Command = "none of its voters answers", "If they are not running, start them:", c.Command("up", "--witnesses-only")

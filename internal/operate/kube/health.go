@@ -52,16 +52,19 @@ func checkSpare(wave []pod, serving map[fleet.Voter]bool, isVacant func(fleet.Vo
 		if !serving[p.Voter] {
 			continue
 		}
-		voters := 0
-		for other := range fleet.VotersOf(p.Group, p.Group+1) {
-			if serving[other] {
+		voters, shape := 0, roster.Five
+		if _, known := serving[fleet.Voter{Group: p.Group, Slot: roster.SixthSlot}]; known {
+			shape = roster.Six
+		}
+		for slot := range shape.Slots() {
+			if other := (fleet.Voter{Group: p.Group, Slot: slot}); serving[other] {
 				voters++
 			} else if !isVacant(other) {
 				return fmt.Errorf("%v does not serve, so %v cannot be spared", other, p)
 			}
 		}
-		if voters <= roster.Five.Quorum() {
-			return fmt.Errorf("%v is one of only three voters, so it cannot be spared: run `muster site lose` again", p)
+		if !shape.Commits(voters - 1) {
+			return fmt.Errorf("%v is one of only %s voters, so it cannot be spared: run `muster site lose` again", p, shape.QuorumInWords())
 		}
 	}
 	return nil

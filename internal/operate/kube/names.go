@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -18,21 +19,35 @@ func WitnessNamespace(namespace string) string { return namespace + "-witness" }
 // so that any voter can run on any node's own network. The addresses of a
 // smaller fleet are a prefix of a larger one's.
 func Addresses(groups int, namespace string, basePort int) [][]string {
-	return addresses(0, groups, namespace, basePort, fleet.PortsPerVoter, nodePorts)
+	return addresses(make([][]string, groups), 0, roster.Five, namespace, basePort, fleet.PortsPerVoter, nodePorts)
 }
 
-// WitnessAddresses is like Addresses, but its ports count down.
+// WitnessAddresses is like Addresses for witnesses of five slots, but its ports count down.
 func WitnessAddresses(witnesses int, namespace string, basePort int) [][]string {
-	const step = -fleet.PortsPerVoter
-	return addresses(witness.Group(0), witnesses, namespace, basePort+step, step, slices.Concat(nodePorts, lowPorts))
+	return MoreWitnessAddresses(nil, witnesses, roster.Five, namespace, basePort)
 }
 
-func addresses(first, groups int, namespace string, port, step int, taken []portRange) [][]string {
-	rows := make([][]string, groups)
-	for v := range fleet.VotersOf(first, first+groups) {
-		port = freePort(port, step, taken)
-		rows[v.Group-first] = append(rows[v.Group-first], fleet.JoinAddr(podHost(v, namespace), port))
-		port += step
+// MoreWitnessAddresses adds the rows and slots that some witnesses lack, at ports below all of theirs.
+func MoreWitnessAddresses(present [][]string, witnesses int, shape roster.Shape, namespace string, basePort int) [][]string {
+	const step = -fleet.PortsPerVoter
+	rows, lowest := make([][]string, max(witnesses, len(present))), basePort
+	copy(rows, present)
+	for i, addr := range slices.Concat(present...) {
+		if _, port, _ := fleet.SplitAddr(addr); i == 0 || port < lowest { // a migration may have put them above the base port
+			lowest = port
+		}
+	}
+	return addresses(rows, witness.Group(0), shape, namespace, lowest+step, step, slices.Concat(nodePorts, lowPorts))
+}
+
+// addresses fills the rows of the groups from first on.
+func addresses(rows [][]string, first int, shape roster.Shape, namespace string, port, step int, taken []portRange) [][]string {
+	for i := range rows {
+		for slot := len(rows[i]); slot < shape.Slots(); slot++ {
+			port = freePort(port, step, taken)
+			host := podHost(fleet.Voter{Group: first + i, Slot: slot}, namespace)
+			rows[i], port = append(slices.Clip(rows[i]), fleet.JoinAddr(host, port)), port+step
+		}
 	}
 	return rows
 }
@@ -112,7 +127,11 @@ func locate(f *fleet.Config) (namespace string, groups [][]pod, err error) {
 		pods = append(pods, pod{v, namespaceOf(v, namespace), port, port + fleet.PeerOffset, port + fleet.HTTPOffset})
 	}
 	slices.SortStableFunc(pods, func(a, b pod) int { return a.Group - b.Group })
-	return namespace, slices.Collect(slices.Chunk(pods, fleet.Slots)), nil
+	for len(pods) > 0 {
+		slots := f.Shape(pods[0].Group).Slots()
+		groups, pods = append(groups, pods[:slots:slots]), pods[slots:]
+	}
+	return namespace, groups, nil
 }
 
 // Namespace returns the namespace of a fleet whose voters have the names of pods.

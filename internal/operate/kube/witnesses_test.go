@@ -10,6 +10,7 @@ import (
 
 	apps "k8s.io/api/apps/v1"
 	core "k8s.io/api/core/v1"
+	policy "k8s.io/api/policy/v1"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
@@ -142,5 +143,21 @@ func TestPodsThatMayBeInTwoZonesByChanceAreFoundOut(t *testing.T) {
 		if err := c.config.CheckPinned(); err != want {
 			t.Errorf("pods in east and %s gave %v", second, err)
 		}
+	}
+}
+
+func TestAWitnessOfSixHasSixPodsAndLosesOneToADrain(t *testing.T) {
+	options := withWitnesses(2)
+	options.WitnessVoters = MoreWitnessAddresses(options.WitnessVoters[:1], 2, roster.Six, "core", 7000)
+	f, err := fleet.Init(t.TempDir(), options)
+	check(t, err)
+	data, witnesses := decodeBoth(t, f, Options{})
+	for _, v := range f.VotersIn(f.WitnessGroups()...) {
+		_, err := witnesses.mount(t, witnesses.pod(v.String())).Credentials(v.Group, v.Slot)
+		check(t, err)
+	}
+	ofGroup, ofWitness := get[*policy.PodDisruptionBudget](data, "g1"), get[*policy.PodDisruptionBudget](witnesses, "w1")
+	if group, witness := ofGroup.Spec.MinAvailable.IntValue(), ofWitness.Spec.MinAvailable.IntValue(); group != 4 || witness != 5 {
+		t.Errorf("a drain must leave %d voters of a group, and %d of a witness", group, witness)
 	}
 }

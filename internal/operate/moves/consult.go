@@ -11,7 +11,6 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/bundles"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -73,7 +72,7 @@ func checkHeard(c *admin.Client, g *admin.Group) error {
 		return fmt.Errorf("%s has yet to be formed: if a grow has added it, run `%s`",
 			witness.GroupName(g.Number), c.Command("resize", "--groups %d", c.Config.Groups))
 	}
-	if g.Leader() == nil || g.CountSlots(admin.Process.Serves) < roster.Five.Quorum() {
+	if g.Leader() == nil || !g.Shape().Commits(g.CountSlots(admin.Process.Serves)) {
 		return fmt.Errorf("%s is not serving: see `%s`", witness.GroupName(g.Number), c.Command("status", ""))
 	}
 	return nil
@@ -145,7 +144,7 @@ func CheckRevocation(ctx context.Context, c *admin.Client, host string) error {
 				left++
 			}
 		}
-		if hit && left < roster.Five.Quorum() {
+		if hit && !g.Roster.Shape().Commits(left) {
 			return fmt.Errorf("that would leave %s with %d voters: first move its others to hosts that have keys",
 				witness.GroupName(g.Number), left)
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/protocol/roster"
@@ -61,7 +60,7 @@ type groupMemory struct {
 	leader  string // its address
 	era     uint64
 	index   uint64 // of the newest roster change in that era
-	slots   [fleet.Slots]slotMemory
+	slots   [roster.MaxSlots]slotMemory
 	refused []string // addresses
 }
 

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/protocol/voter"
@@ -47,9 +46,9 @@ type view struct {
 }
 
 type tile struct {
-	Number int                          `json:"number"`
-	Health admin.Health                 `json:"health"`
-	Slots  [fleet.Slots]admin.Condition `json:"slots"`
+	Number int               `json:"number"`
+	Health admin.Health      `json:"health"`
+	Slots  []admin.Condition `json:"slots"`
 	// Refused is set if a refused copy runs beside a slot's own process.
 	Refused bool `json:"refused,omitzero"`
 }
@@ -164,8 +163,8 @@ func parseInterval(query url.Values, now time.Time) (interval, error) {
 
 func tileOf(g *admin.Group) tile {
 	t := tile{Number: g.Number, Health: g.Health}
-	for slot, p := range g.Slots {
-		t.Slots[slot] = p.Condition
+	for _, p := range g.Slots {
+		t.Slots = append(t.Slots, p.Condition)
 	}
 	t.Refused = slices.ContainsFunc(g.Others, func(p admin.Process) bool { return p.Condition == admin.Condition(voter.Refused) })
 	return t

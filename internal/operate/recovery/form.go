@@ -157,7 +157,7 @@ func sortByFormed(c *admin.Client, groups []*admin.Group) (found []int, candidat
 		switch {
 		case formed[g.Number] || g.Era != 0 || g.HasServed():
 			found = append(found, g.Number)
-		case idle == fleet.Slots:
+		case idle == len(g.Slots):
 			candidates = append(candidates, g)
 		}
 	}

@@ -222,7 +222,7 @@ func describeEras(log keyspace.Lineage) (text string) {
 }
 
 func printSlots(p admin.Printer, survey *orders.Plan) {
-	p.Printf("%s would seat these %s, and write off every other process:\n", admin.Title(survey.Group), []string{"five", "four", "three"}[len(survey.Absent())])
+	p.Printf("%s would seat these %s, and write off every other process:\n", admin.Title(survey.Group), []string{"six", "five", "four", "three"}[roster.MaxSlots-survey.Shape().Slots()+len(survey.Absent())])
 	p.Table(func(p admin.Printer) {
 		p.Printf("  SLOT\tADDRESS\tSTORAGE\tLOG\n")
 		for slot, s := range survey.Slots.All() {

@@ -17,7 +17,7 @@ import (
 // dead is not offered until the operator has named them. A data group's voters need no naming if the plan takes all of its records, which fences them.
 type Dead []string
 
-var deadName = regexp.MustCompile(`^[wg](0|[1-9][0-9]*)(-s[0-4])?$`)
+var deadName = regexp.MustCompile(`^(g(0|[1-9][0-9]*)(-s[0-4])?|w(0|[1-9][0-9]*)(-s[0-5])?)$`)
 
 // Check verifies that the names are well formed.
 func (d Dead) Check() error {
@@ -51,9 +51,9 @@ func LacksLastRoster(survey *orders.Plan) bool {
 	return survey.Slots[survey.Winner].Last.Index == 0 || survey.Refused
 }
 
-// unseenVoters names those that could go on answering beside a survey's five.
+// unseenVoters names those that could go on answering beside a survey's processes.
 func unseenVoters(survey *orders.Plan) (names Dead) {
-	if LacksLastRoster(survey) || len(survey.Unseen) == fleet.Slots {
+	if LacksLastRoster(survey) || len(survey.Unseen) == survey.Shape().Slots() {
 		return Dead{admin.GroupName(survey.Group)}
 	}
 	for _, slot := range survey.Unseen {

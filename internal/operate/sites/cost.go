@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -64,11 +63,11 @@ func (l *Layout) CostOf(site string) Cost {
 
 		left := g.count(func(s Slot) bool { return s.Voter.exists() && !s.Voter.In(site) })
 		witnessed := len(g.Witnesses) == 0 || slices.ContainsFunc(g.Witnesses, func(w int) bool { return !stops[w] })
-		stops[g.Number] = left < roster.Five.Quorum() || !witnessed
+		stops[g.Number] = !g.shape().Commits(left) || !witnessed
 		c.Leaders.add(g, g.count(func(s Slot) bool { return s.Voter.Activity == Leading && s.Voter.In(site) }) > 0)
 		c.Stopped.add(g, stops[g.Number])
-		c.Bare.add(g, left == roster.Five.Quorum() && witnessed)
-		c.Majorities.add(g, homes >= roster.Five.Quorum())
+		c.Bare.add(g, left == g.shape().Quorum() && witnessed)
+		c.Majorities.add(g, g.shape().Blocks(homes))
 	}
 	return c
 }
@@ -78,7 +77,7 @@ func (l *Layout) CheckSpread() error {
 	for _, c := range l.Costs() {
 		switch x := l.Crossing; {
 		case x.Has(c.Site) && !slices.ContainsFunc(l.Groups, func(g *Group) bool {
-			return g.count(func(s Slot) bool { return s.Home.In(c.Site) }) > x.Share(g.Number, c.Site)
+			return g.count(func(s Slot) bool { return s.Home.In(c.Site) }) > x.Share(g.Number, g.shape(), c.Site)
 		}):
 		case x.Has(c.Site):
 			return fmt.Errorf("the fleet's two zones are not crossed, so the loss of one could lose saved writes: `muster status` says what to do")

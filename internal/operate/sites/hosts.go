@@ -43,7 +43,7 @@ func groupsIn(c *fleet.Config) (groups []*Group) {
 
 // GroupIn returns a group with the homes that a configuration gives it. placeOf says where an address is.
 func GroupIn(c *fleet.Config, number int, placeOf func(addr string) fleet.Host) *Group {
-	g := &Group{Number: number}
+	g := &Group{Number: number, Slots: make([]Slot, c.Shape(number).Slots())}
 	for _, w := range c.WitnessesOf(number) {
 		g.Witnesses = append(g.Witnesses, witness.Group(w))
 	}

@@ -36,7 +36,7 @@ type Group struct {
 	Number int
 	// Witnesses are the group numbers of those that keep its records.
 	Witnesses []int
-	Slots     [fleet.Slots]Slot
+	Slots     []Slot
 	Condition Condition
 	// LacksRecord means that it has stopped, and a record of it is lost or in doubt.
 	LacksRecord bool
@@ -48,9 +48,9 @@ type Group struct {
 type Condition int
 
 const (
-	Stopped  Condition = iota // it has fewer than three live voters
+	Stopped  Condition = iota // its live voters are no quorum
 	Latched                   // the same, and it will not restart by itself
-	Electing                  // it has three, and no leader yet
+	Electing                  // they are one, and have no leader yet
 	Serving
 )
 
@@ -92,6 +92,8 @@ func (s Slot) posts() []Post {
 
 func (g *Group) String() string { return witness.GroupName(g.Number) }
 
+func (g *Group) shape() roster.Shape { return roster.ShapeOf(len(g.Slots)) }
+
 func (g *Group) voter(slot int) fleet.Voter { return fleet.Voter{Group: g.Number, Slot: slot} }
 
 func (g *Group) count(test func(Slot) bool) (n int) {
@@ -132,7 +134,7 @@ func (l *Layout) hasLostOneOfTwo() bool {
 // isBeyondHelp reports whether a group has too few slots left to be given stand-ins.
 func (l *Layout) isBeyondHelp(g *Group) bool {
 	left := l.slotsLeft(g)
-	return left == 0 || left < roster.Five.Quorum() && !l.hasLostOneOfTwo()
+	return left == 0 || !g.shape().Commits(left) && !l.hasLostOneOfTwo()
 }
 
 // with returns the layout in which one site has another state.

@@ -36,6 +36,7 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 		g.LacksRecord = g.Condition < Electing && slices.ContainsFunc(seen.Running(), func(p admin.Process) bool {
 			return slices.Contains(p.Status.Doubts, evidence.RecordLost)
 		})
+		g.Slots = append(g.Slots, make([]Slot, max(len(seen.Slots)-len(g.Slots), 0))...) // it may have been widened meanwhile
 		for _, p := range seen.Running() {
 			running[g.voter(p.Slot)] = append(running[g.voter(p.Slot)], p.Addr)
 			g.Slots[p.Slot].add(c.Config, p, activityOf(seen, p))

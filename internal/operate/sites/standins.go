@@ -28,7 +28,7 @@ func (l *Layout) CheckLoss(site string) error {
 			}
 			answers = answers || slices.ContainsFunc(s.posts(), func(p Post) bool { return p.In(site) && p.runs() })
 		}
-		if g.count(func(s Slot) bool { return slices.ContainsFunc(s.posts(), runsOutside) }) < roster.Five.Quorum() {
+		if g.count(func(s Slot) bool { return slices.ContainsFunc(s.posts(), runsOutside) }) < g.shape().Quorum() {
 			doomed = g
 		} else {
 			left++
@@ -40,7 +40,7 @@ func (l *Layout) CheckLoss(site string) error {
 		return admin.Permanent(fmt.Errorf("every host outside %s is lost too, and has no write since then: "+
 			"bring %[1]s back, or restore a backup to a new fleet", site))
 	case doomed != nil && answers:
-		return fmt.Errorf("processes answer in %s, and %v has fewer than three outside it: check the name", site, doomed)
+		return fmt.Errorf("processes answer in %s, and %v has fewer than %s outside it: check the name", site, doomed, doomed.shape().QuorumInWords())
 	case left == 0:
 		return fmt.Errorf("no group has three processes that answer outside %s: start the other hosts first", site)
 	}
@@ -55,7 +55,7 @@ func (l *Layout) isAllHeard() bool {
 }
 
 // StandIns plans the processes that make up for the lost sites. A group gets them until it could do without any one
-// place, which as a rule takes four voters. A witness that has stopped gets one in each lost slot, since its roll call needs all five,
+// place, which as a rule takes four voters. A witness that has stopped gets one in each lost slot, since its roll call needs five,
 // and so does a group that awaits its lost voters.
 // A group with fewer than three slots left gets none, since only `muster recover` can help it, unless one of two zones is lost.
 func (l *Layout) StandIns() (planned []StandIn) {
@@ -74,7 +74,7 @@ func (l *Layout) StandIns() (planned []StandIn) {
 			kept := p.kept[g.Number]
 			// Or the group could not spare the place of its other far voter.
 			isFar := !witness.Is(g.Number) && l.Crossing.Exists() && s.Home.Zone == l.Crossing.Second && !l.hasLostOneOfTwo()
-			if l.refuge(s).exists() || l.isBeyondHelp(g) || canSpareAnyOne(kept) && !needsAll && !isFar {
+			if l.refuge(s).exists() || l.isBeyondHelp(g) || canSpareAnyOne(g.shape(), kept) && !needsAll && !isFar {
 				continue
 			}
 			if place, found := p.choose(g, s.Home.Zone); found {
@@ -87,10 +87,10 @@ func (l *Layout) StandIns() (planned []StandIn) {
 }
 
 // canSpareAnyOne reports whether voters in these places are still a majority while any one place restarts.
-func canSpareAnyOne(voters []fleet.Host) bool {
+func canSpareAnyOne(shape roster.Shape, voters []fleet.Host) bool {
 	return len(voters) > 0 && !slices.ContainsFunc(voters, func(h fleet.Host) bool {
 		sameHost, _ := fleet.CountNear(h, voters)
-		return len(voters)-sameHost < roster.Five.Quorum()
+		return !shape.Commits(len(voters) - sameHost)
 	})
 }
 

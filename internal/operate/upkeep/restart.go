@@ -14,7 +14,6 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/operate/moves"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -57,7 +56,7 @@ func PlanRestart(ctx context.Context, c *admin.Client) (hosts []HostRestart, err
 			case onHost[name] > fleet.Spare:
 				return nil, fmt.Errorf("%s has most of %s, which would stop with it: "+
 					"if that will do, stop and start its `muster up`", name, witness.GroupName(g.Number))
-			case len(slots)-onHost[name] < roster.Five.Quorum():
+			case len(slots)-onHost[name] < g.Shape().Quorum():
 				return nil, fmt.Errorf("%s would stop with %s, since its other voters are lost: run `%s` again, or add a host first",
 					witness.GroupName(g.Number), name, c.Command("site lose", "%s", c.Config.Sites.That(fleet.Lost)[0]))
 			case hasEveryFarVoter(c, g, name):
@@ -177,7 +176,7 @@ func checkWhole(c *admin.Client, groups []*admin.Group, h HostRestart, started m
 				voters = append(voters, p)
 			}
 		}
-		if g.CountSlots(func(p admin.Process) bool { return p.Serves() && fleet.HostOf(p.Addr) != h.Host }) < roster.Five.Quorum() || hasEveryFarVoter(c, g, h.Host) {
+		if g.CountSlots(func(p admin.Process) bool { return p.Serves() && fleet.HostOf(p.Addr) != h.Host }) < g.Shape().Quorum() || hasEveryFarVoter(c, g, h.Host) {
 			return nil, fmt.Errorf("%s would stop with %s", witness.GroupName(g.Number), h.Host)
 		}
 	}

@@ -110,6 +110,8 @@ func applyChange(r *roster.Roster, e *pb.Entry) *pb.ConfChange {
 		return nil
 	}
 	switch seat := before[change.Subject.Slot]; change.Step {
+	case roster.Widen:
+		change.Subject = r.Seats[roster.SixthSlot].Voter
 	case roster.Retire:
 		change.Subject = seat.Voter
 	case roster.Promote, roster.Abandon:
@@ -157,6 +159,7 @@ func ConfChange(r *roster.Roster, c roster.Change) *pb.ConfChange {
 // raftChanges is what each step means to Raft. No step uses joint consensus,
 // and none lets one slot have two voters.
 var raftChanges = map[roster.Step]pb.ConfChangeType{
+	roster.Widen:    pb.ConfChangeAddNode, // and then the ballast
 	roster.Admit:    pb.ConfChangeAddLearnerNode,
 	roster.Retire:   pb.ConfChangeRemoveNode,
 	roster.Promote:  pb.ConfChangeAddNode,

@@ -16,6 +16,7 @@ const (
 	Abandon  Step = "abandon"  // the learner is dropped, before retire
 	Reseal   Step = "reseal"   // the voter has a new seal, which its copies lack
 	Replace  Step = "replace"  // an operator names the claimant that is to have the slot
+	Widen    Step = "widen"    // a witness of five slots gets a sixth; see widen.go
 	Progress Step = "progress" // no seat changes hands, but each voter has come so far
 	Found    Step = "found"    // in History only: a roll call seated the process
 
@@ -62,8 +63,11 @@ const maxHistory = 32
 // Apply makes the change found at a log index, and reports whether it changed
 // a seat. Leaders repeat a proposal until it shows, so many do not.
 func (r *Roster) Apply(index uint64, c Change) bool {
-	if !r.Shape().Has(c.Subject.Slot) || r.Judge(FromRaftID(r.Era, c.Proposer)).Refused() {
+	if r.Shape().Has(c.Subject.Slot) == (c.Step == Widen) || r.Judge(FromRaftID(r.Era, c.Proposer)).Refused() {
 		return false
+	}
+	if c.Step == Widen && (c.Subject.Slot != SixthSlot || len(r.Records) > 0) {
+		return false // a group with records is no witness
 	}
 	if c.Step == Progress {
 		// An older build finds that this step has no effect. So it must leave the versions and Raft alone.
@@ -86,12 +90,15 @@ func (r *Roster) Apply(index uint64, c Change) bool {
 	}
 	handoff := seat.Learner.Exists()
 	switch {
+	case c.Step == Widen:
+		r.widen(c.Subject)
 	case c.Step == Admit && !handoff && c.Subject.Generation == seat.Issued+1:
 		seat.Learner, seat.Basis, seat.Issued = c.Subject, c.Basis, c.Subject.Generation
 	case c.Step == Retire && handoff && !r.Vacant():
 		seat.Retired = true
 	case c.Step == Promote && seat.Retired:
 		*seat = Seat{Voter: seat.Learner, Issued: seat.Issued, Version: seat.Version}
+		r.Widening = r.Widening && c.Subject.Slot != SixthSlot
 	case c.Step == Abandon && handoff && !seat.Retired:
 		seat.Learner, seat.Basis = Occupant{}, ""
 	case c.Step == Reseal && !seat.Retired:

@@ -48,6 +48,10 @@ const (
 func (r *Roster) Found(f Founding, voters BySlot[Occupant]) {
 	before := *r
 	r.Era = f.Era
+	if before.Shape() == Six && voters.Shape() == Five { // the log was widened after the survey
+		voters[SixthSlot].Process = Absent(SixthSlot)
+	}
+	r.Widening = r.Widening || before.Shape() < voters.Shape() && before.Seats[0].Voter.Exists()
 	dropped := max(0, len(r.Foundings)+1-MaxFoundings)
 	if f.ByOperator {
 		dropped, r.OperatorEra = len(r.Foundings), 0

@@ -32,14 +32,14 @@ func (s Standing) String() string {
 // It refuses a process that has had a slot and lost it. A copy that is refused
 // the slot in the first place never gets an incarnation, and so never comes here.
 func (r *Roster) Judge(i Incarnation) Standing {
-	if i.Generation == 0 || !r.Shape().Has(i.Slot) {
+	if i.Generation == 0 || !Six.Has(i.Slot) {
 		return Impostor
 	}
 	seat := &r.Seats[i.Slot]
 	switch {
 	case i.Era < r.Era:
 		return OlderEra
-	case i.Era > r.Era || i.Generation > seat.Issued:
+	case i.Era > r.Era || i.Generation > seat.Issued: // as is any of a sixth slot that it has yet to learn of
 		return Newer
 	case i.Generation == seat.Voter.Generation && !seat.Retired:
 		return Seated

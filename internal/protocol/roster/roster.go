@@ -77,6 +77,8 @@ const (
 type Roster struct {
 	Era   uint64       `json:"era"`
 	Seats BySlot[Seat] `json:"seats"`
+	// Widening means that the group had five slots, and nobody has been seated in the sixth since. See widen.go.
+	Widening bool `json:"widening,omitzero"`
 	// Foundings began this era and those that led to it, oldest first, back to
 	// when an operator last formed or recovered the group.
 	Foundings []Founding `json:"foundings,omitempty"`
@@ -133,7 +135,7 @@ func (r *Roster) Occupant(i Incarnation) (Occupant, bool) {
 	return Occupant{}, false
 }
 
-// Members returns the Raft ids of the voters and the learners.
+// Members returns the Raft ids of the voters, with any [Ballast], and of the learners.
 func (r *Roster) Members() (voters, learners []uint64) {
 	for _, seat := range r.Seats.All() {
 		if seat.Voter.Exists() && !seat.Retired {
@@ -142,6 +144,9 @@ func (r *Roster) Members() (voters, learners []uint64) {
 		if seat.Learner.Exists() {
 			learners = append(learners, r.Incarnation(seat.Learner).RaftID())
 		}
+	}
+	if r.Shape() == Six {
+		voters = append(voters, Ballast)
 	}
 	return voters, learners
 }
@@ -180,6 +185,7 @@ func (r *Roster) Vacant() bool {
 // Check verifies what makes a quorum one of distinct slots: every slot has one
 // voter, and at most one of them is retired.
 func (r *Roster) Check() error {
+	vacant := 0
 	for slot, seat := range r.Seats.All() {
 		voter, learner := seat.Voter, seat.Learner
 		latest := learner.Generation == seat.Issued && learner.Generation > voter.Generation
@@ -190,10 +196,12 @@ func (r *Roster) Check() error {
 			return fmt.Errorf("slot %d has a learner that is not its latest generation", slot)
 		case seat.Retired && !learner.Exists():
 			return fmt.Errorf("slot %d is vacant with nobody to seat", slot)
+		case seat.Retired:
+			vacant++
 		}
 	}
-	if voters, _ := r.Members(); len(voters) < r.Slots()-1 {
-		return fmt.Errorf("only %d slots have a voter", len(voters))
+	if vacant > 1 {
+		return fmt.Errorf("only %d slots have a voter", r.Slots()-vacant)
 	}
 	return checkRecords(r.Records)
 }

@@ -21,6 +21,13 @@ const (
 	DataSlots, MaxSlots = 5, 6
 	// SpareSlots is how many slots a group of either shape can serve without.
 	SpareSlots = 2
+	// RollCallSlots is how many a witness of either shape needs in order to restart, and CurrentSlots how many of those must have current storage.
+	RollCallSlots, CurrentSlots = 5, 4
+	// SixthSlot is the one that only a group of six has.
+	SixthSlot = MaxSlots - 1
+	// Ballast is the Raft id of a seventh voter in a group of six, which no process ever is. Raft counts
+	// majorities, and with it one is four slots even while a slot is vacant. Otherwise three would commit during every handoff.
+	Ballast = 1<<slotBits - 1
 )
 
 // ShapeOf returns the shape of a group with so many slots.
@@ -42,12 +49,17 @@ func Widest(group int) Shape {
 // Slots returns the number of voter positions.
 func (s Shape) Slots() int { return DataSlots + int(s) }
 
+func (s Shape) String() string { return [...]string{"five", "six"}[s] }
+
 // Has reports whether there is such a slot.
 func (s Shape) Has(slot int) bool { return slot >= 0 && slot < s.Slots() }
 
 // Quorum returns the number of slots that a vote or a commit needs. It is the same
 // between a retire and a seat, when Raft's configuration has one voter fewer.
 func (s Shape) Quorum() int { return s.Slots() - SpareSlots }
+
+// QuorumInWords is Quorum for a message.
+func (s Shape) QuorumInWords() string { return [...]string{"three", "four"}[s] }
 
 // Commits reports whether so many slots can elect, commit and seat without the rest.
 func (s Shape) Commits(slots int) bool { return slots >= s.Quorum() }
@@ -62,7 +74,7 @@ type BySlot[T comparable] [MaxSlots]T
 // Shape goes by whether the sixth value is set.
 func (b *BySlot[T]) Shape() Shape {
 	var zero T
-	if b[MaxSlots-1] == zero {
+	if b[SixthSlot] == zero {
 		return Five
 	}
 	return Six

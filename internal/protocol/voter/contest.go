@@ -68,7 +68,9 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 		l.enterContest(claimant, roster.Replacement, false)
 	case c.Order.Replaces(from) && l.verify(c.Order) == nil:
 		nominee := l.waits.Nominate(from)
-		if nominee == from.Boot {
+		if !l.Roster.Shape().Has(from.Slot) {
+			l.widenFor(claimant)
+		} else if nominee == from.Boot {
 			l.named[from.Slot] = &from
 		}
 	default:
@@ -77,7 +79,9 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 		basis, ruling.Refusal = evidence.JudgeClaim(&l.Roster, from.Slot, &c.Storage, c.Sealed, l.cfg.RebuildSuperseded && !c.Undated)
 		awaitsLearner = basis == ""
 		ruling.Provisional = c.Undated && ruling.Refusal.LacksSeal()
-		if ruling.Refusal == "" {
+		if ruling.Refusal == "" && !l.Roster.Shape().Has(from.Slot) {
+			l.widenFor(claimant)
+		} else if ruling.Refusal == "" {
 			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal) && !l.waits.ResealedLately(from.Boot))
 		}
 	}

@@ -39,6 +39,7 @@ type env struct {
 	self      roster.Process
 	resigning bool
 
+	preferred  []int // the order of leaders, as it was given; see takeShape
 	known      directory.Directory
 	lastNumber uint64
 	turnAgain  bool

@@ -6,12 +6,13 @@ import (
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/timers"
 )
 
 // A slot changes hands in three configuration entries, so that it never has two
-// voters and a quorum is always three slots:
+// voters and a quorum is always of distinct slots:
 //
 //	admit    the claimant has won its contest, and catches up as the learner
 //	retire   the incumbent stops counting, and the gate closes on it
@@ -60,7 +61,7 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	if last := l.Roster.LastChange(); last.Step == roster.Promote {
 		h.target = max(h.target, last.Index) // or the learner's gate would not know that slot's new voter
 	}
-	// Three other slots must be able to commit the seat entry that follows.
+	// The other slots must be able to commit the seat entry that follows.
 	inThisSlot := func(i roster.Incarnation) bool { return i.Slot == learner.Slot }
 	healthy := l.healthyVoters(h.target)
 	incumbentHealthy := slices.ContainsFunc(healthy, inThisSlot)
@@ -101,6 +102,14 @@ func (l *leader) timeLearner(seat *roster.Seat, h *handoff, needsIncumbent bool)
 	}
 	timer.Review(l.heardAt(learner))
 	return timer
+}
+
+// widenFor makes a sixth slot for a claimant that could take it (see roster/widen.go). Only the operator can have issued
+// that slot's certificate. A quorum is four of five until the claimant is seated, so all five must keep up.
+func (l *leader) widenFor(claimant roster.Occupant) {
+	if l.Roster.Level >= session.SixSlotsLevel && len(l.Healthy(false)) == l.Roster.Slots() {
+		l.propose(roster.Widen, claimant, "")
+	}
 }
 
 // proposeNamed gives operators' orders the next turn. Other changes may follow each other so closely that no claim arrives between two.

@@ -47,7 +47,7 @@ func (m *member) check() error {
 	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		standing := m.Roster.Judge(m.incarnation(id))
 		members++
-		agrees = agrees && (standing == roster.Seated && !p.IsLearner || standing == roster.Learning && p.IsLearner)
+		agrees = agrees && (id == roster.Ballast || standing == roster.Seated && !p.IsLearner || standing == roster.Learning && p.IsLearner)
 	})
 	voters, learners := m.Roster.Members()
 	byNumber := func(a, b *round) int { return cmp.Compare(a.Number, b.Number) }

@@ -31,6 +31,7 @@ func (m *member) pump() {
 		m.trackLeadership()
 		for _, msg := range rd.Messages {
 			switch msg.GetTo() {
+			case roster.Ballast:
 			case raft.LocalAppendThread:
 				m.store(msg)
 			case raft.LocalApplyThread:
@@ -157,6 +158,9 @@ func (m *member) apply(e *pb.Entry) {
 	}
 	m.raft.ApplyConfChange(cc)
 	change := m.Roster.LastChange()
+	if change.Step == roster.Widen {
+		m.raft.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(roster.Ballast))})
+	}
 	m.counters.RosterChanges[change.Step]++
 	m.log.Info("roster changed", "step", string(change.Step), "of_slot", change.Slot, "generation", change.Generation,
 		"addr", change.Addr, "basis", string(change.Basis), "era", change.Era, "index", change.Index)
@@ -171,6 +175,7 @@ func (m *member) rosterChanged() {
 		return
 	}
 	m.known.Adopt(&m.Roster)
+	m.takeShape(m.Roster.Shape())
 	m.forgetRetired()
 }
 

@@ -14,9 +14,9 @@ func (l *leader) logStall() {
 	case len(rs.inFlight) == 0:
 		return
 	case rs.inFlight[0].IsEntry:
-		began, awaited = rs.inFlight[0].Began, "three voters to store it"
+		began, awaited = rs.inFlight[0].Began, l.Roster.Shape().QuorumInWords()+" voters to store it"
 	default:
-		began, awaited = rs.inFlight[0].Began, "three voters to confirm the leader"
+		began, awaited = rs.inFlight[0].Began, l.Roster.Shape().QuorumInWords()+" voters to confirm the leader"
 	}
 	waited, due := l.stalls.Report(began)
 	if !due {

@@ -71,6 +71,7 @@ func (s *survey) weigh() evidence.Verdict { return s.Weigh(s.policy()) }
 func (s *survey) policy() evidence.Policy {
 	return evidence.Policy{
 		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded, Sharing: s.cfg.Sharing,
+		Shape:      roster.ShapeOf(len(s.cfg.Peers)),
 		IsDeadlock: s.outage.IsDeadlock, NeedsRecords: s.needsRecords(), AwaitsOwnDisks: s.outage.AwaitsOwnDisks(),
 		Fenced: s.cfg.FencedRollCall, WaitedForAll: s.outage.WaitedForAll(), IsQuiet: s.outage.IsQuiet,
 	}
@@ -81,7 +82,7 @@ func (s *survey) policy() evidence.Policy {
 // it probes only those for whose slot another process has answered.
 func (s *survey) probe(verdict *evidence.Verdict) {
 	for _, p := range verdict.Unaccounted {
-		if (s.probeAll || verdict.Chosen[p.Slot] != nil) && !slices.Contains(s.probing, p) {
+		if (s.probeAll || verdict.InSlot(p.Slot) != nil) && !slices.Contains(s.probing, p) {
 			s.probing = append(s.probing, p)
 			s.out.Probe = append(s.out.Probe, p)
 		}

@@ -77,6 +77,9 @@ func (v *view) collectStanding(e exporter) {
 	e.gauge("stalled", "1 if the voter was too busy to answer this scrape, so that its other figures are old.",
 		oneIf(s.Stalled))
 	e.gauge("era", "The term of the roll call that began this era.", float64(s.Era))
+	if s.Roster != nil {
+		e.gauge("slots", "How many slots the group has. It serves without any two.", float64(s.Roster.Slots()))
+	}
 	e.gauge("generation", "This incarnation's number in its slot, or 0 for a claimant.", float64(s.Generation))
 	e.gauge("term", "The Raft term.", float64(s.Term))
 	e.gauge("applied_index", "The last log entry applied.", float64(s.Applied))

@@ -79,7 +79,7 @@ func ownAddresses(names *resolver.Resolver, host string) ([]netip.Addr, error) {
 func (s *server) keepNames(ctx context.Context, changed <-chan struct{}) {
 	layout := s.credentials.Layout()
 	var hosts []string
-	for v := range fleet.VotersOf(s.cfg.Group, s.cfg.Group+1) {
+	for _, v := range layout.VotersIn(s.cfg.Group) {
 		hosts = append(hosts, fleet.HostOf(layout.Addr(v.Group, v.Slot)))
 	}
 	go s.names.Prefetch(ctx, hosts...)

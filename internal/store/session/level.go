@@ -21,6 +21,8 @@ const (
 	// SeventhLevel is that of every change of format since that release. Each such
 	// change has a constant of its own, defined as this one, which stays true when NewestLevel rises.
 	SeventhLevel = 7
+	// SixSlotsLevel is that of a witness of six slots.
+	SixSlotsLevel = SeventhLevel
 	// NewestLevel is where a new fleet begins. An upgraded group reaches it only by logging
 	// something that needs it, and can then no longer go back to a build of FloorLevel.
 	NewestLevel = SeventhLevel

@@ -67,7 +67,7 @@ webhooks:
     rules:
       - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods/eviction]}
     matchConditions:
-      - {name: voters, expression: 'request.name.matches("^[gw][0-9]+-s[0-4]-0$")'}
+      - {name: voters, expression: 'request.name.matches("^[gw][0-9]+-s[0-5]-0$")'}
     namespaceSelector:
       matchExpressions:
         - key: kubernetes.io/metadata.name
