@@ -72,9 +72,9 @@ func (s *Service) handIn(b *burst) {
 	// It was judged by the store itself, so nothing that was judged earlier may follow it, and nothing may change first.
 	s.visit()
 	s.takeInMail()
+	s.noteActive(b.conn)
 	s.takeIn(b)
 	s.ringHome()
-	s.noteActive(b.conn)
 }
 
 // takeIn needs the voter's lock.

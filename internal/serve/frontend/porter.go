@@ -104,6 +104,9 @@ func (s *Service) Turn(wake time.Duration) (_ time.Duration, hasRead bool) {
 	return wake, hasRead
 }
 
+// Stopped must follow the end of a porter's loop, which has closed its connections after its last Turn.
+func (s *Service) Stopped() { s.leave() }
+
 // report passes on what a porter has counted in its turn. That wakes nobody.
 func (s *Service) report(now time.Duration) {
 	if len(s.backlog) == 0 {

@@ -16,8 +16,10 @@ import (
 // visit returns the home Service. On a porter it first waits for the end of the voter's turn, and keeps off the next until leave.
 func (s *Service) visit() *Service {
 	if s.isPorter() && !s.visiting {
+		asked := s.now()
 		s.lock.Lock()
 		s.visiting = true
+		s.clock += s.now() - asked // the wait is no client's doing, so none is charged for it
 	}
 	return s.home
 }

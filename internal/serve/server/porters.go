@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 
 // porters are the loops that serve a busy leader's clients: see frontend/porter.go. They are started when first needed.
 type porters struct {
-	loops []*loop.Loop
+	loops   []*loop.Loop
+	running sync.WaitGroup
 	// failed means that there will be none.
 	failed bool
 	judge  spread.Judge
@@ -59,7 +61,10 @@ func (s *server) startPorters() {
 	s.loop.MaxSpare /= 2
 	for i, service := range s.clients.AddPorters(clientLoop{s.loop}, &s.loop.Guard, loops) {
 		l := p.loops[i]
-		go l.Run(func() loop.Sleep { return p.turn(l, service) })
+		p.running.Go(func() {
+			l.Run(func() loop.Sleep { return p.turn(l, service) })
+			service.Stopped()
+		})
 	}
 }
 
@@ -84,8 +89,8 @@ func (p *porters) turn(l *loop.Loop, service *frontend.Service) loop.Sleep {
 func (p *porters) stop() {
 	for _, l := range p.loops {
 		l.Post(l.Stop)
-		<-l.Done()
 	}
+	p.running.Wait()
 }
 
 // clientLoop implements [frontend.Loop].

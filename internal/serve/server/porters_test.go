@@ -1,13 +1,23 @@
 package server
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"net"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/frontend"
+	"example.com/muster/internal/serve/loop"
+	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/session"
 )
 
 // Every group of these tests passes its clients to porters and back.
@@ -55,3 +65,51 @@ func (c client) count(key string, from, times int, aside string) error {
 		}
 	}
 }
+
+func TestPortersStopThoughEachStillHasAConnection(t *testing.T) {
+	home, err := loop.New()
+	require.NoError(t, err)
+	known := routes.NewMap(make([]routes.Route, 1))
+	s := &server{loop: home, clients: frontend.NewService(frontend.Config{Backend: eager{session.New()}, Routes: func() *routes.Map { return known }})}
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer ln.Close()
+	go loop.Accept(ln, 8, slog.Default(), func(nc *loop.Socket) { home.Post(func() { s.admit(nc) }) })
+	s.startPorters()
+	s.clients.Spread(len(s.porters.loops))
+	go home.Run(func() loop.Sleep {
+		s.clients.ResumeWaiting()
+		return loop.Sleep{Until: s.clients.EndTurn(0, time.Hour)}
+	})
+	var clients []client
+	for range 2 * len(s.porters.loops) {
+		conn, err := net.Dial("tcp", ln.Addr().String())
+		require.NoError(t, err)
+		defer conn.Close()
+		c := client{conn, bufio.NewReader(conn)}
+		require.NoError(t, errors.Join(c.check("EXISTS k", ":0"), c.check("PING", "+PONG")))
+		clients = append(clients, c)
+	}
+	home.Post(home.Stop)
+	<-home.Done()
+	s.porters.stop()
+	for _, c := range clients {
+		if _, err := c.replies.ReadByte(); err == nil {
+			t.Error("a connection is still open")
+		}
+	}
+}
+
+// eager is a leader that needs no round.
+type eager struct{ store *session.Store }
+
+func (e eager) Submit(r *voter.Request) {
+	e.store.Run(&r.Batch, r.Client.Answer)
+	r.Client.Done(r, nil)
+}
+
+func (e eager) Leads() bool              { return true }
+func (e eager) Sessions() *session.Store { return e.store }
+func (e eager) StoreBytes() int64        { return 0 }
+func (e eager) ReplyBytes() int64        { return 0 }
+func (e eager) Now() time.Duration       { return 0 }
