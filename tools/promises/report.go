@@ -47,6 +47,10 @@ func report(paths []string, finished bool) int {
 			finished = false
 			details += fmt.Sprintf("    It never reached the promises %v.\n", missed)
 		}
+		if len(r.Unmoved) > 0 {
+			finished = false
+			details += fmt.Sprintf("    No voter's %v ever rose.\n", r.Unmoved)
+		}
 		for _, what := range distinct(r.Skipped) {
 			details += fmt.Sprintf("    Left out: %s.\n", what)
 		}

@@ -15,6 +15,7 @@ import (
 func wideLoad() {
 	calm.Store(true) // until all are ready
 	defer calm.Store(false)
+	watchBusyPaths()
 	plantCrowd()
 	follow(dial(client.Options{}))
 	pollExpiries()

@@ -14,6 +14,8 @@ import (
 type Counters struct {
 	Checkpoints, SnapshotsSent, SnapshotsReceived      uint64
 	Elections, Surveys, RollCalls, Forks, DiskFailures uint64
+	// DiffedEntries counts this process's committed entries that had some value as a diff.
+	DiffedEntries uint64
 
 	RosterChanges map[roster.Step]uint64
 	ClaimsRefused map[evidence.Grounds]uint64

@@ -95,7 +95,7 @@ func (s *Service) move(c *Conn, to *Service) {
 		a.waiting = slices.DeleteFunc(a.waiting, func(other *Conn) bool { return other == c })
 	}
 	s.forget(c)
-	s.visit()
+	s.visit().stats.Moves++
 	c.line.service = to
 	to.carried.Add(1)
 	to.post(func() {

@@ -131,6 +131,8 @@ type Stats struct {
 	Errors map[string]uint64
 	// Evictions counts the connections dropped to keep within Config.MaxBuffered and Config.MaxClients.
 	Evictions uint64
+	// Moves counts the times that a connection has gone to another thread.
+	Moves uint64
 	// Splices counts the connections that this follower has joined to its leader.
 	Splices     uint64
 	Connections int // open now
