@@ -147,6 +147,7 @@ func (v *view) collectUpkeep(e exporter) {
 func (v *view) collectProtocol(e exporter) {
 	c := &v.voter
 	e.histogram("round_operations", "Operations in each round that had any.", v.timings.rounds)
+	e.counter("diffed_entries_total", "Entries in which this leader has logged some value as a diff.", c.DiffedEntries)
 	e.counter("elections_total", "Times that this process became leader.", c.Elections)
 	e.counter("surveys_total", "Surveys that this process made.", c.Surveys)
 	e.counter("roll_calls_total", "Roll calls that this process called.", c.RollCalls)
@@ -168,6 +169,7 @@ func (v *view) collectClients(e exporter) {
 	e.gauge("clients", "Open client connections.", float64(v.clients.Connections))
 	e.gauge("overloaded", "1 while this leader cannot serve all that its clients send.", oneIf(v.clients.Overloaded))
 	e.counter("client_evictions_total", "Clients dropped to free memory or connections.", v.clients.Evictions)
+	e.counter("client_thread_changes_total", "Times that a busy leader has passed a connection to another thread.", v.clients.Moves)
 	e.counter("client_splices_total", "Connections joined to the leader for clients that cannot reach it.", v.clients.Splices)
 	e.gauge("sessions", "Sessions in the group.", float64(v.status.Sessions))
 	e.gauge("store_bytes", "The approximate size of the group's sessions.", float64(v.status.StoreBytes))
