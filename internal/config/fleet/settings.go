@@ -96,9 +96,9 @@ func (s Settings) RebuildSuperseded() bool { return s.SupersededStorage == "rebu
 // MaxStoreBytes is the size at which a group refuses writes that would grow it.
 func (s Settings) MaxStoreBytes() int64 { return s.MaxStoreMiB << 20 }
 
-// RoundInterval is the time between a busy leader's rounds.
+// RoundInterval is the time between a busy leader's rounds, or zero if that follows the load.
 func (s Settings) RoundInterval() time.Duration {
-	return time.Duration(cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS)) * time.Millisecond
+	return time.Duration(s.RoundIntervalMS) * time.Millisecond
 }
 
 // SuspectAfter is how long a busy leader may be silent before it is replaced.

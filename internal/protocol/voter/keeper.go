@@ -35,6 +35,9 @@ type RecordCounts struct {
 	Unavailable uint64 `json:"unavailable"`
 }
 
+// LeadsSharedWitness reports whether it leads a witness of several groups, and so is sent notes at all times. It only decides when.
+func (v *Voter) LeadsSharedWitness() bool { return v.Leads() && v.leader().pacing.Shared }
+
 // RecordCounts returns the counts since the process started.
 func (v *Voter) RecordCounts() RecordCounts { return v.keeper.counts }
 

@@ -80,8 +80,11 @@ var startingPolicy, _, _ = unix.Syscall(unix.SYS_SCHED_GETSCHEDULER, 0, 0, 0)
 // quickSync is how long a sync may usually take, and still be made on the loop. A leader has its followers to hear
 // meanwhile, but a follower has little else to do. On a crowded machine, waking another thread would only add to the crowd.
 func (s *server) quickSync() time.Duration {
-	if s.voter.Leads() {
-		return pace.Interval(s.timing.Pace, s.load.Load, pace.Longest) * 3 / 4
+	switch {
+	case s.voter.LeadsSharedWitness():
+		return 0 // notes would wait unread
+	case s.voter.Leads():
+		return max(pace.Interval(s.timing.Pace, s.load.Load, pace.Longest)/2, time.Millisecond)
 	}
 	return pace.Longest / 2
 }

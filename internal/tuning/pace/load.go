@@ -18,10 +18,8 @@ func (l Load) Toward(measured Load, over time.Duration) Load {
 	return Load{l.Machine + step*(min(max(measured.Machine, 0), 1)-l.Machine), measured.Own}
 }
 
-// Overworked reports whether the process has much to do, and is given the time for it. One that is starved is not.
-func (l Load) Overworked() bool { return l.Own >= 0.5 }
+// HasRoom reports whether work that shortens a wait is unlikely to lengthen another.
+func (l Load) HasRoom() bool { return l.Machine < 0.5 }
 
 // Saturated reports whether a thread that wakes is unlikely to find an idle processor.
-func (l Load) Saturated() bool { return l.Machine >= saturated }
-
-const saturated = 0.9
+func (l Load) Saturated() bool { return l.Machine >= 0.9 }

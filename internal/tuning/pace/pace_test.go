@@ -11,8 +11,8 @@ func TestTheIntervalGrowsWithTheLoadButNotFarBeyondARound(t *testing.T) {
 	for _, c := range []struct {
 		machine    float64
 		took, want time.Duration
-	}{{0, 5 * ms, 0}, {0.5, 5 * ms, 4 * ms}, {0.75, 10 * ms, 12 * ms}, {1, 10 * ms, Longest}, {1, ms, 2 * ms}} {
-		if got := Interval(4*ms, Load{Machine: c.machine}, c.took); got != c.want {
+	}{{0, 5 * ms, ms}, {0.5, 5 * ms, 6 * ms}, {0.75, 7 * ms, 14 * ms}, {1, 10 * ms, Longest}, {1, ms, 2 * ms}} {
+		if got := Interval(6*ms, Load{Machine: c.machine}, c.took); got != c.want {
 			t.Errorf("at a load of %v, with rounds of %v, the interval is %v, want %v", c.machine, c.took, got, c.want)
 		}
 	}
@@ -24,7 +24,7 @@ func TestTheIntervalSettles(t *testing.T) {
 		var load Load
 		var interval, before time.Duration
 		for range 100 {
-			before, interval = interval, max(Interval(4*ms, load, Longest), ms)
+			before, interval = interval, Interval(6*ms, load, Longest)
 			load = load.Toward(Load{Machine: 0.2 + float64(cost)/float64(interval)}, 250*ms)
 		}
 		if (interval - before).Abs() > interval/100 {
@@ -53,6 +53,16 @@ func TestExpressRoundsAreEarlyButNoMoreInNumber(t *testing.T) {
 		if rounds > 101 || early < 99/every {
 			t.Errorf("with one in %d express, a hundred intervals had %d rounds, of which %d were early", every, rounds, early)
 		}
+	}
+}
+
+func TestAFullRoundEarnsNoExpressOne(t *testing.T) {
+	var p Pacer
+	p.Began(0, State{Operations: FullRound}, 4*ms)
+	s := p.State()
+	s.Express = true
+	if got := s.Next(); got != 4*ms {
+		t.Errorf("it begins at %v", got)
 	}
 }
 

@@ -12,10 +12,17 @@ func TestASmallRoundWaitsForTheLastOnesSyncs(t *testing.T) {
 	p := Pacing{Clock: &Clock{Timing: Default(), Disk: Disk{Sync: sync}}}
 	p.Timing.Pace, p.Timing.FixedPace = interval, true
 	p.RoundBegan(pace.State{}, true)
-	if at := p.With(1, false, true).Next(); at != sync+p.Timing.Hedge {
+	if at := p.With(1, false, true).Next(); at != sync+2*time.Millisecond {
 		t.Errorf("behind a round in flight, the next begins at %v", at)
 	}
 	if small, full := p.With(1, false, false).Next(), p.With(pace.FullRound, false, true).Next(); small != interval || full != 0 {
 		t.Errorf("with none in flight it begins at %v, and a full one at %v", small, full)
+	}
+	p.Shared = true
+	for machine, waits := range map[float64]bool{0.2: false, 0.8: true} {
+		p.Load.Machine = machine
+		if at := p.With(1, false, true).Next(); (at > interval) != waits {
+			t.Errorf("at a load of %v, a shared witness begins it at %v", machine, at)
+		}
 	}
 }

@@ -95,7 +95,7 @@ func Default() Timing {
 	return Timing{
 		Suspect: 140 * ms, Election: 450 * ms, Heartbeat: 50 * ms, Stagger: 30 * ms, Idle: s,
 		Forgive: 10 * s, Settle: 10 * s, Slow: 5 * ms, Avoid: time.Minute,
-		Pace: 4 * ms, Lag: 48 * ms, Hedge: 2 * ms, Hold: s, Round: 3 * s, LogTime: 10 * s, Retention: 3 * s,
+		Pace: 6 * ms, Lag: 48 * ms, Hedge: 6 * ms, Hold: s, Round: 3 * s, LogTime: 10 * s, Retention: 3 * s,
 		Poll: 20 * ms, Retry: 100 * ms, Refused: 2 * s, Unanswered: 10 * s,
 		Silent: 500 * ms, SilentForRebuild: 3 * s, Learner: 10 * s,
 		Survey: 500 * ms, Promise: 2 * s, Deadlock: 10 * s, Note: s, Witness: 30 * s,
