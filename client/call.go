@@ -185,7 +185,7 @@ func (c *call) take(a *arrival, t *turn) {
 	lands := a.verdict == answered && c.claim()
 	var reply []byte
 	switch {
-	case a.err != nil:
+	case a.err != nil, c.abandonedIn != nil: // whose caller may still look at its buffers
 	case lands && c.readAtOnce:
 		reply = a.reply
 	case lands:

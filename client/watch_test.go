@@ -101,3 +101,19 @@ func TestAPipelinesCallsAreRepeatedWithNoGoroutineAndStayInDoubt(t *testing.T) {
 		t.Errorf("%d calls keep their places", calls)
 	}
 }
+
+func TestTheReplyToAnAbandonedCallIsNotKept(t *testing.T) {
+	c := newThrottled()
+	p := Bytes(c.group.client).Pipeline()
+	ctx, end := context.WithCancel(t.Context())
+	p.Touch(ctx, 0, "k", 1, Forever)
+	c.fill()
+	call := c.inFlight.first
+	call.replyBuffer = nil
+	end()
+	<-p.Ready()
+	c.answer("+OK\r\n")
+	if call.replyBuffer != nil {
+		t.Error("the reader wrote to a call that its pipeline still has")
+	}
+}
