@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -199,8 +198,7 @@ func TestAStaleFolderMovesAndRecoversByWhatTheFleetKnows(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2})
 	voters := f.Boot()
-	stale := filepath.Join(f.Root, "stale")
-	must(t, exec.Command("cp", "-a", f.Config.Dir, stale).Run())
+	stale := (&movingFleet{Fleet: f, t: t}).copyFolder()
 	f.MustRun("move", "--hash-slots", "0-4000", "--to", "1")
 	wantText(t, f.MustRun("resize", "--groups", "2", "--dry-run", "--dir", stale), "4001 hash slots")
 
