@@ -11,7 +11,7 @@ import (
 // as long as it did, and none was ever overdue, so it stayed there.
 func TestASlowFollowerDoesNotStayPrompt(t *testing.T) {
 	const ms = time.Millisecond
-	d := NewDispatcher(&Config{Timing: timers.Timing{Hedge: 2 * ms, Lag: 48 * ms}}, []int{0, 1, 2, 3, 4}, 0, nil)
+	d := NewDispatcher(&Config{Timing: timers.Timing{Hedge: 2 * ms, Lag: 48 * ms}}, []int{0, 1, 2, 3, 4}, 0, nil, nil)
 	for place, usual := range []time.Duration{2 * ms, 22 * ms, 3 * ms, 3 * ms} {
 		d.followers[place].roundTrip.usual = usual
 	}

@@ -1,6 +1,6 @@
 // Package flow decides when a leader's messages leave, and how much of the log stays in memory.
 //
-// All of it is tuning. It only delays, merges or drops messages, which Raft
+// All of it is tuning. It only delays, merges, repeats or drops messages, which Raft
 // cannot tell from a slow network, so a review of safety can skip this package.
 package flow
 

@@ -24,6 +24,11 @@ type Election struct {
 	losses   int
 	lostAt   time.Duration
 	lostTerm uint64
+	// rhythm is learned from the leader of heardTerm. suspect is the slot of the last leader that was lost, silent since suspectAt.
+	rhythm    rhythm
+	heardTerm uint64
+	suspect   int
+	suspectAt time.Duration
 
 	campaignAt time.Duration
 	askedAt    time.Duration // when it first asked for pre-votes in this term, or 0
@@ -38,21 +43,45 @@ const NoLeader = -1
 
 // NewElection returns that of a new member.
 func (o *Outage) NewElection(slot int, preference *[]int) *Election {
-	e := &Election{Outage: o, slot: slot, preference: preference, startedAt: o.Now, Leader: NoLeader}
+	e := &Election{Outage: o, slot: slot, preference: preference, startedAt: o.Now, Leader: NoLeader, suspect: NoLeader}
+	e.rhythm.doubt(o.Timing.Settle)
 	e.campaignAfter(0)
 	return e
 }
 
-// timeout is how long the leader may be silent before this member supports an election. That is what
-// the leader has asked for, or longer while one leader after another is lost. The cause is then likely
-// to be an overload, which every election makes worse. So from the second loss on the wait doubles.
+// timeout is how long the leader may be silent before this member campaigns.
 func (e *Election) timeout() time.Duration {
+	return e.patience(e.rhythm.wait(&e.Timing) + e.lag())
+}
+
+// patience is ifBusy for a busy leader and otherwise what the leader has asked for, or longer while one leader after another
+// is lost. The cause is then likely to be an overload, which every election makes worse. So from the second loss on the wait doubles.
+func (e *Election) patience(ifBusy time.Duration) time.Duration {
 	asked := e.silenceLimit()
 	if e.turn > 0 {
-		asked = e.Timing.Suspect
+		asked = min(ifBusy, e.Timing.Suspect)
+	}
+	if e.recentLosses() < 2 {
+		return asked
 	}
 	earned := doubled(e.Timing.Suspect, e.recentLosses()-1)
 	return max(asked, min(earned, e.Timing.Deadlock/3)) // a roll call must not come first
+}
+
+func (e *Election) prompt() bool { return e.turn < e.Shape.Quorum() }
+
+// lag is how much longer than a prompt follower this one may hear nothing from a healthy leader.
+func (e *Election) lag() time.Duration {
+	if e.prompt() {
+		return 0
+	}
+	return e.Timing.Lag
+}
+
+// Supports reports whether the leader has been silent for long enough to back a candidate. That is sooner than this
+// member would campaign: the prompt followers know a busy leader's rhythm best, and are no quorum by themselves.
+func (e *Election) Supports() bool {
+	return e.Now >= e.leaderAt+e.patience(max(e.Timing.Quick, e.Timing.Promised(e.prompt())))
 }
 
 func (e *Election) recentLosses() int {
@@ -62,11 +91,29 @@ func (e *Election) recentLosses() int {
 // TimedOut reports whether the leader has been silent for too long.
 func (e *Election) TimedOut() bool { return e.Now >= e.leaderAt+e.timeout() }
 
+// Woke takes note of a turn. If that comes late, the whole machine may have stalled, and the leader has had no chance to speak.
+func (e *Election) Woke() {
+	wait := e.timeout()
+	if e.Leader != NoLeader && e.turn > 0 && wait < e.Timing.Suspect && e.Now > e.leaderAt+wait+e.Timing.Stagger/4 {
+		e.rhythm.add(&e.Timing, e.Now-e.leaderAt, e.lag())
+		e.campaignAt = max(e.campaignAt, e.campaignAt+e.timeout()-wait)
+	}
+}
+
 // GaveUp counts a lost leader, once for each term. An overload is remembered for about a minute at most.
 func (e *Election) GaveUp(term uint64) {
 	const mostLosses = 6
 	if term != e.lostTerm {
 		e.losses, e.lostAt, e.lostTerm = min(e.recentLosses()+1, mostLosses), e.Now, term
+		e.suspect, e.suspectAt = e.Leader, e.leaderAt
+		e.rhythm.doubt(e.Timing.Settle)
+	}
+}
+
+// Spoke records any message from a slot. If that is a lost leader which the longest wait would have kept, suspicion was too quick.
+func (e *Election) Spoke(slot int) {
+	if slot == e.suspect && e.Now < e.suspectAt+e.Timing.Suspect {
+		e.rhythm.doubt(regretSettles * e.Timing.Settle)
 	}
 }
 
@@ -94,8 +141,11 @@ func (e *Election) Leads() {
 }
 
 // Heard records a message of the leader's.
-func (e *Election) Heard(idle bool, turn int) {
-	e.leaderIdle = idle
+func (e *Election) Heard(term uint64, idle bool, turn int) {
+	if e.turn > 0 && term == e.heardTerm {
+		e.rhythm.add(&e.Timing, e.Now-e.leaderAt, e.lag())
+	}
+	e.leaderIdle, e.heardTerm = idle, term
 	e.Leads()
 	e.turn = min(turn, e.Shape.Slots()-1)
 	e.campaignAfter(e.timeout())

@@ -1,6 +1,9 @@
 package timers
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // An idle group's heartbeats are idleBeats times slower, and its followers wait idleSilences times longer.
 const idleBeats, idleSilences = 6, 3
@@ -11,7 +14,7 @@ func (t Timing) LongestLeaderSilence() time.Duration {
 	return (idleBeats + 2) * max(t.Heartbeat, Default().Heartbeat)
 }
 
-// busyRounds is how many rounds between two heartbeats make a leader busy.
+// busyRounds is how many rounds between two heartbeats make a leader busy. Fewer do if there is no time for more.
 const busyRounds = 3
 
 // A Heartbeat decides when a leader speaks, how long it asks its followers
@@ -25,7 +28,10 @@ type Heartbeat struct {
 
 	electedAt, beatAt, workedAt time.Duration
 	rounds                      int // begun since the last heartbeat
-	busyUntil, heavyUntil       time.Duration
+	// paced is the sum of the intervals of those rounds.
+	paced, busyUntil time.Duration
+	// heavyAt is when the heavy rounds under way began, or 0.
+	heavyAt, heavyUntil time.Duration
 }
 
 // NewHeartbeat returns that of a leader which has just been elected.
@@ -36,19 +42,28 @@ func (c *Clock) NewHeartbeat() *Heartbeat {
 // Worked records that the group has something to do, and so is not idle.
 func (h *Heartbeat) Worked() { h.workedAt = h.Now }
 
-// RoundBegan counts a round. A heavy one may take long to answer, so the followers must not be quick to suspect.
-func (h *Heartbeat) RoundBegan(heavy bool) {
-	h.rounds++
-	if heavy {
-		h.Busy, h.heavyUntil = false, h.Now+h.Timing.Idle
+// RoundBegan counts a round, given the present time between rounds.
+func (h *Heartbeat) RoundBegan(interval time.Duration) {
+	h.rounds, h.paced = h.rounds+1, h.paced+interval
+}
+
+// Weigh takes whether a heavy round is under way. That may take long to answer, so the followers must not be quick
+// to suspect, until it has ended and as long again has passed for its replies.
+func (h *Heartbeat) Weigh(heavy bool) {
+	switch {
+	case heavy:
+		h.heavyAt = cmp.Or(h.heavyAt, h.Now)
+	case h.heavyAt != 0:
+		h.heavyAt, h.heavyUntil = 0, h.Now+min(h.Now-h.heavyAt, h.Timing.Idle)
 	}
+	h.Busy = h.beatAt < h.busyUntil && !heavy && h.Now >= h.heavyUntil
 }
 
 func (h *Heartbeat) quiet() bool { return h.Now-h.workedAt >= h.Timing.Idle }
 
 // period is short while the followers are quick to suspect, even if only expiries have made the leader busy.
 func (h *Heartbeat) period() time.Duration {
-	if h.Idle && !h.Busy && h.quiet() {
+	if h.Idle && h.beatAt >= h.busyUntil && h.quiet() {
 		return idleBeats * h.Timing.Heartbeat
 	}
 	return h.Timing.Heartbeat
@@ -69,10 +84,11 @@ func (h *Heartbeat) Sent(hasQuorum bool) {
 		h.Lateness += max(h.Now-h.Next()-h.Timing.Slow, 0)
 	}
 	h.beatAt, h.Idle = h.Now, h.quiet() && hasQuorum
-	if h.rounds >= busyRounds {
+	if h.rounds >= busyRounds || h.rounds > 0 && 2*h.paced >= h.Timing.Heartbeat {
 		h.busyUntil = h.Now + h.Timing.Election
 	}
-	h.Busy, h.rounds = h.Now < h.busyUntil && h.Now >= h.heavyUntil, 0
+	h.rounds, h.paced = 0, 0
+	h.Weigh(h.heavyAt != 0)
 }
 
 // JustElected reports whether the other voters may still be starting.

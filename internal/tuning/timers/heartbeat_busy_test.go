@@ -11,7 +11,7 @@ func TestALeaderThatIsSuspectedQuicklyNeverSlowsItsHeartbeats(t *testing.T) {
 	h := c.NewHeartbeat()
 	c.Now += c.Timing.Idle
 	for range busyRounds {
-		h.RoundBegan(false)
+		h.RoundBegan(0)
 	}
 	for h.Sent(true); h.Busy; h.Sent(true) {
 		if gap := h.Next() - c.Now; gap >= c.Timing.Suspect {

@@ -6,7 +6,7 @@
 //
 //	timing.go, clock.go   the values, and the simple timers
 //	disk.go               how timeouts grow on slow disks
-//	heartbeat.go          a leader's silences, and election.go a follower's wait
+//	heartbeat.go          a leader's silences, and election.go a follower's wait, which follows rhythm.go
 //	handoff.go            a claimant's pace, and a leader's wait for incumbents and learners
 //	outage.go             surveys and roll calls
 //	rounds.go             rounds, syncs and snapshots
@@ -16,8 +16,12 @@ import "time"
 
 // Timing decides how soon things happen, never whether they are safe. Each value has one meaning.
 type Timing struct {
-	// Suspect is how long a follower waits for a silent leader that has said that it is busy.
+	// Suspect is the longest that a follower waits for a silent leader that has said that it is busy.
 	Suspect time.Duration
+	// Quick is the shortest, for a leader whose rhythm has been steady.
+	Quick time.Duration
+	// Pulse is the longest time between a busy leader's messages to a prompt follower.
+	Pulse time.Duration
 	// Election is how long any other voter may be silent before it is taken to be gone.
 	Election time.Duration
 	// Heartbeat is the time between a leader's heartbeats.
@@ -93,7 +97,8 @@ type Timing struct {
 func Default() Timing {
 	const ms, s = time.Millisecond, time.Second
 	return Timing{
-		Suspect: 140 * ms, Election: 450 * ms, Heartbeat: 50 * ms, Stagger: 30 * ms, Idle: s,
+		Suspect: 140 * ms, Quick: 50 * ms, Pulse: 18 * ms,
+		Election: 450 * ms, Heartbeat: 50 * ms, Stagger: 30 * ms, Idle: s,
 		Forgive: 10 * s, Settle: 10 * s, Slow: 5 * ms, Avoid: time.Minute,
 		Pace: 6 * ms, Lag: 48 * ms, Hedge: 6 * ms, Hold: s, Round: 3 * s, LogTime: 10 * s, Retention: 3 * s,
 		Poll: 20 * ms, Retry: 100 * ms, Refused: 2 * s, Unanswered: 10 * s,
@@ -110,15 +115,15 @@ func (t Timing) OfWitness() Timing {
 	return t
 }
 
-// Suspecting returns the timing in which a busy leader is suspected after a given silence. The
+// Suspecting returns the timing in which a busy leader is suspected after a given silence, and never sooner. The
 // heartbeat and the elections are in proportion. The waits that must outlast an election only grow.
 func Suspecting(silence time.Duration) Timing {
 	t, usual := Default(), Default().Suspect
 	scaled := func(d time.Duration) time.Duration {
 		return time.Duration(float64(d) * float64(silence) / float64(usual))
 	}
-	t.Suspect, t.Lag = silence, min(t.Lag, scaled(t.Lag))
-	for _, d := range []*time.Duration{&t.Election, &t.Heartbeat, &t.Stagger} {
+	t.Suspect, t.Quick, t.Lag = silence, silence, min(t.Lag, scaled(t.Lag))
+	for _, d := range []*time.Duration{&t.Election, &t.Heartbeat, &t.Stagger, &t.Pulse} {
 		*d = scaled(*d)
 	}
 	for _, d := range []*time.Duration{
