@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	crand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -10,17 +12,20 @@ import (
 	"strings"
 	"time"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/report"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/admin"
 )
 
 type gapCmd struct {
-	Faults   []string      `arg:"" enum:"kill,stop,stop-two,term,replace" help:"What befalls group 0's leader: ${enum}."`
+	Faults   []string      `arg:"" enum:"kill,stop,stop-two,term,replace,none" help:"What befalls group 0's leader: ${enum}."`
 	Rate     float64       `default:"20000" help:"Operations a second."`
 	Trials   int           `default:"3" help:"How often each fault happens in its run."`
 	Duration time.Duration `default:"60s" help:"Of each fault's run."`
 	Age      time.Duration `help:"Untimed load before the first run. After 125s the remembered replies are at their largest."`
+	Large    int           `help:"Also put so many values of 256 KiB a second."`
 	bench.Load
 }
 
@@ -31,6 +36,7 @@ const outage = 2 * time.Second
 // repair, and any return of leadership to the repaired voter.
 func (c *gapCmd) Run(l *lab) error {
 	b := l.preload(c.Load)
+	defer l.putLargeValues(c.Large)()
 	l.age(b, c.Rate, c.Age)
 	trial := bench.Step{Rate: c.Rate, Length: c.Duration / time.Duration(c.Trials)}
 	for _, fault := range c.Faults {
@@ -54,12 +60,32 @@ func (c *gapCmd) Run(l *lab) error {
 			}
 			fmt.Fprintf(l.progress, "%v from %s; failed: %v\n", s.Gap.Length, r.Began.Add(s.Gap.From).Format(time.StampMilli), s.Failed)
 		}
-		fmt.Printf("%-8s at %.0f/s for %v: longest gaps %v ms, of which %v after the election; %d failed\n",
-			fault, c.Rate, c.Duration, gaps, sinceElection, r.Groups[0].Failed)
+		fmt.Printf("%-8s at %.0f/s for %v: longest gaps %v ms, of which %v after the election; %d failed, %d elections\n",
+			fault, c.Rate, c.Duration, gaps, sinceElection, r.Groups[0].Failed, r.Voters.Elections)
 		fmt.Printf("%-8s longest call %.0f ms; the last trial's writes %v ms; slot %d leads\n",
 			"", r.Summary().LongestCall, r.Steps[c.Trials-1].Summary().Write, l.Leader(l.voters[0]...).Slot)
 	}
 	return l.printCheck(b)
+}
+
+// putLargeValues rewrites one key of group 0 at a rate, until stop is called.
+func (l *lab) putLargeValues(perSecond int) (stop func()) {
+	ctx, stop := context.WithCancel(l.Ctx)
+	if perSecond <= 0 {
+		return stop
+	}
+	c := l.dial()
+	key, value := "{"+admin.OwnersOf(ctx, l.Config).Tags()[0]+"}large", make([]byte, 256<<10)
+	_, _ = crand.Read(value) // it cannot fail
+	go func() {
+		defer c.Close()
+		for ; ctx.Err() == nil; time.Sleep(time.Second / time.Duration(perSecond)) {
+			if _, _, err := client.Bytes(c).Put(ctx, key, value); ctx.Err() == nil {
+				l.Must(err)
+			}
+		}
+	}()
+	return stop
 }
 
 var electedLine = regexp.MustCompile(`time=(\S+) .*"elected leader" group=0 `)
@@ -81,6 +107,8 @@ func (l *lab) election(from time.Time, length time.Duration) (after time.Duratio
 // strike does a fault to a voter. Repair returns the process that has its slot afterwards.
 func (l *lab) strike(p *rig.Process, fault string) (repair func() *rig.Process) {
 	switch fault {
+	case "none":
+		return func() *rig.Process { return p }
 	case "kill":
 		p.Kill()
 	case "term":
@@ -153,12 +181,14 @@ func (c *followerCmd) Run(l *lab) error {
 }
 
 // p99 is that of the writes in the ticks that overlap a stretch of time, in milliseconds.
-func p99(r *report.Result, from, to time.Time) float64 {
+func p99(r *report.Result, from, to time.Time) float64 { return percentile(r, 99, from, to) }
+
+func percentile(r *report.Result, percent float64, from, to time.Time) float64 {
 	writes := report.Fine()
 	for i := max(from.Sub(r.Began)/tick, 0); i <= to.Sub(r.Began)/tick && int(i) < len(r.Steps); i++ {
 		writes.Add(r.Steps[i].Writes)
 	}
-	return writes.Percentile(99).Seconds() * 1000
+	return writes.Percentile(percent).Seconds() * 1000
 }
 
 func (c *followerCmd) hinder(l *lab, p *rig.Process, length time.Duration) {

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/oracle"
 )
@@ -38,12 +37,7 @@ func (c *featuresCmd) Run(l *lab) (err error) {
 	if c.Sessions < 100 || c.ValueSize < oracle.MinValueSize || c.Callers < 1 {
 		return fmt.Errorf("give at least 100 sessions, of %d bytes, and one caller", oracle.MinValueSize)
 	}
-	options := client.Options{Addrs: []string{l.Config.Addr(0, 0)}}
-	options.TLS, options.Password, err = l.Config.ClientCredentials(fleet.HostOf(options.Addrs[0]))
-	l.Must(err)
-	t := &tour{featuresCmd: c, lab: l, fences: make([]int64, c.Sessions)}
-	t.client, err = client.Dial(l.Ctx, options)
-	l.Must(err)
+	t := &tour{featuresCmd: c, lab: l, client: l.dial(), fences: make([]int64, c.Sessions)}
 	defer t.client.Close()
 	t.store = client.Bytes(t.client)
 	l.Must(t.client.Ping(l.Ctx))
@@ -52,7 +46,7 @@ func (c *featuresCmd) Run(l *lab) (err error) {
 	t.searches()
 	t.events()
 	t.owners()
-	t.redis(options)
+	t.redis(l.clientOptions())
 	return nil
 }
 

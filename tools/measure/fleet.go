@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench/threezones"
 	"example.com/muster/internal/lab/rig"
@@ -24,7 +25,11 @@ func (l *lab) startFleet(c *commands, options rig.Options) (release func()) {
 	if c.SixSlots {
 		flags = append(flags, "--witness-slots", "6")
 	}
-	if options.Network != nil {
+	if options.Network != nil && c.Apart == nil {
+		l.Fleet = rig.New(l, options)
+		l.voters = l.Boot()
+		return func() {}
+	} else if options.Network != nil {
 		l.zones = rig.New(l, options).Deploy(threezones.Zones, flags...)
 		l.Fleet = l.zones.Fleet
 		return func() {}
@@ -51,4 +56,19 @@ func (l *lab) startFleet(c *commands, options rig.Options) (release func()) {
 		l.voters = l.Boot()
 	}
 	return ports.Release
+}
+
+func (l *lab) clientOptions() client.Options {
+	options := client.Options{Addrs: []string{l.Config.Addr(0, 0)}}
+	var err error
+	options.TLS, options.Password, err = l.Config.ClientCredentials(fleet.HostOf(options.Addrs[0]))
+	l.Must(err)
+	return options
+}
+
+// dial returns a Go client of the fleet.
+func (l *lab) dial() *client.Client {
+	c, err := client.Dial(l.Ctx, l.clientOptions())
+	l.Must(err)
+	return c
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -89,4 +90,23 @@ func echoLater(device int, delay time.Duration) {
 			return
 		}
 	}
+}
+
+// Limit caps what a host sends. The link's queue holds 20 ms.
+func (n *Network) Limit(ip string, bitsPerSecond int64) error {
+	cmd := exec.Command("tc", "qdisc", "replace", "dev", "eth0", "root", "tbf", "rate", fmt.Sprint(bitsPerSecond), "burst", "128k", "latency", "20ms")
+	if out, err := n.byIP[ip].run(cmd); err != nil {
+		return fmt.Errorf("limiting a link with iproute2's tc: %w: %s", err, out)
+	}
+	return nil
+}
+
+// Sent returns how many bytes a host has sent.
+func (n *Network) Sent(ip string) (bytes int64, err error) {
+	text, err := os.ReadFile("/proc/thread-self/net/dev")
+	if err == nil {
+		_, counters, _ := strings.Cut(string(text), n.byIP[ip].link+":")
+		_, err = fmt.Sscan(counters, &bytes)
+	}
+	return bytes, err
 }

@@ -71,6 +71,18 @@ func NewNetwork() (*Network, error) {
 	return n, err
 }
 
+// EnterNetwork runs this program again in a namespace of its own, and exits when that does. Only in there does it return.
+func EnterNetwork(program Program) *Network {
+	if !Isolated() {
+		code, err := Isolate(program.Ctx)
+		program.Must(err)
+		os.Exit(code)
+	}
+	network, err := NewNetwork()
+	program.Must(err)
+	return network
+}
+
 // AddHost plugs in a host with an address that has never been used, and returns that.
 func (n *Network) AddHost() (ip string, err error) {
 	first := 4 * len(n.byIP) // of a subnet of four addresses

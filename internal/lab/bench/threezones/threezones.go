@@ -3,7 +3,6 @@
 package threezones
 
 import (
-	"os"
 	"time"
 
 	"example.com/muster/internal/lab/rig"
@@ -12,16 +11,9 @@ import (
 // Zones has the zone of each of the network's first hosts. Any five in a row have at most two in a zone.
 var Zones = []string{"east", "west", "north", "east", "west", "north"}
 
-// Enter runs this program again in a namespace of its own, and exits when that does. Only in there does it
-// return, with a network that has the round trip between any two zones. The round trip may be zero.
+// Enter is [rig.EnterNetwork], with the round trip between any two zones. The round trip may be zero.
 func Enter(program rig.Program, roundTrip time.Duration) *rig.Network {
-	if !rig.Isolated() {
-		code, err := rig.Isolate(program.Ctx)
-		program.Must(err)
-		os.Exit(code)
-	}
-	network, err := rig.NewNetwork()
-	program.Must(err)
+	network := rig.EnterNetwork(program)
 	hostsOf := func(zone int) []string { return []string{network.Hosts[zone%3], network.Hosts[zone%3+3]} }
 	for zone := range 3 {
 		program.Must(network.Separate(hostsOf(zone), hostsOf(zone+1), roundTrip))
