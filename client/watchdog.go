@@ -14,7 +14,7 @@ const (
 	// Asking is cheap and changes nothing, unless there is a new leader.
 	lateAfter = 30 * time.Millisecond
 	// With a spare connection the question takes no time to ask, and no election ends this soon.
-	lateWithSpare = 30 * time.Millisecond
+	lateWithSpare = 40 * time.Millisecond
 	// longestAllowance bounds how much longer than that a group may take because its calls are slow.
 	longestAllowance = 400 * time.Millisecond
 	// expireEvery is how often queues are searched for calls that are out of time.

@@ -20,7 +20,7 @@ func TestAFoundingAsAnEntry(t *testing.T) {
 	r.Found(roster.FoundingID{2}, 3, false, voters, time.UnixMicro(4))
 	r.TailKey = roster.TailKey{5}
 	r.LogFounding()
-	chunk, _ := replica.NextEntries(r.Trail.Entries)
+	chunk, _ := replica.NextEntries(r.Trail.Entries, 1<<20)
 	golden.Check(t, "founding", fmt.Sprintf("%q\n", chunk))
 }
 

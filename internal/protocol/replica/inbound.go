@@ -91,12 +91,9 @@ func (in *Inbound) takeEntries(c *message.Chunk) (*Replica, error) {
 	return r, nil
 }
 
-// entryChunkBytes is about the size of a chunk of sessions.
-const entryChunkBytes = 256 << 10
-
-// NextEntries encodes the first few entries for a chunk, and returns the others.
-func NextEntries(entries []*pb.Entry) (data []byte, rest []*pb.Entry) {
-	for ; len(entries) > 0 && len(data) < entryChunkBytes; entries = entries[1:] {
+// NextEntries encodes the first few entries for a chunk of about a size, and returns the others.
+func NextEntries(entries []*pb.Entry, size int) (data []byte, rest []*pb.Entry) {
+	for ; len(entries) > 0 && len(data) < size; entries = entries[1:] {
 		e := entries[0]
 		data = binfmt.AppendBytes(binfmt.AppendNumbers(data, e.GetTerm(), uint64(e.GetType())), e.GetData())
 	}

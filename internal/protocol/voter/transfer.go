@@ -53,7 +53,8 @@ type transfer struct {
 	timer    timers.Transfer
 }
 
-const transferWindow = 4
+// transferWindow is about how many bytes may await their receipts.
+const transferWindow = 1 << 20
 
 // begin sends the state as it is now.
 func (ts *transfers) begin(to roster.Incarnation) *transfer {
@@ -99,9 +100,10 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 		return true
 	}
-	hasRoom := func() bool { return t.trail == nil && !t.ended && len(t.unacked) < transferWindow }
+	size := budget.ChunkBytes(ts.clock.Now)
+	hasRoom := func() bool { return t.trail == nil && !t.ended && len(t.unacked)*size < transferWindow }
 	budget.Send(ts.clock.Now, &t.account, hasRoom, func() int {
-		c := t.nextChunk()
+		c := t.nextChunk(size)
 		ts.sendChunk(t, c)
 		return len(c.Data)
 	})
@@ -114,12 +116,13 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 	return false
 }
 
-func (t *transfer) nextChunk() *message.Chunk {
+func (t *transfer) nextChunk(size int) *message.Chunk {
 	var data []byte
 	if len(t.entries) > 0 {
-		data, t.entries = replica.NextEntries(t.entries)
+		data, t.entries = replica.NextEntries(t.entries, size)
 		return &message.Chunk{After: t.after, Data: data, Last: len(t.entries) == 0}
 	}
+	t.view.ChunkBytes = size
 	data = t.view.Next(make([]byte, 0, t.sizeHint))
 	t.sizeHint = len(data) + len(data)/64
 	return &message.Chunk{Data: data, Last: data == nil}

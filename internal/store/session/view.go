@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -82,6 +83,9 @@ const subscriptionsPerItem = 1 << 19
 // store goes on changing. Stores in the same state give the same chunks.
 // Its methods may be called on any goroutine.
 type View struct {
+	// ChunkBytes, if set, is about the size of the next chunks before they are compressed. It belongs to the caller of Next.
+	ChunkBytes int
+
 	mu            sync.Mutex
 	ended, closed bool
 	items         uint64
@@ -205,7 +209,7 @@ func (v *View) fill(buf []byte) []byte {
 	if len(v.head) > 0 {
 		buf, v.head = append(buf, v.head[0]...), v.head[1:] // any but the last fills the chunk
 	}
-	for ; len(buf) < chunkBytes && !v.ended; v.items++ {
+	for ; len(buf) < cmp.Or(v.ChunkBytes, chunkBytes) && !v.ended; v.items++ {
 		buf = v.appendItem(buf)
 	}
 	v.encoded += int64(len(buf))

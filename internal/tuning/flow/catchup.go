@@ -13,7 +13,8 @@ import (
 // would hold up the leader's clients. So each round grants every such voter a
 // budget: the size of the round itself, to keep pace, and a gain. When a machine or
 // a zone returns, dozens of voters catch up at once on the same cores, disk and network.
-// So the gain is only what it takes to finish in some seconds, given the group's size and load.
+// So the gain is only what it takes to finish in some seconds, given the group's size and load,
+// and only as much of that as there is room for (spare.go).
 // If the group cannot commit without that voter, rounds stop and the budget is far larger.
 type CatchUp struct {
 	cfg  *Config
@@ -23,6 +24,9 @@ type CatchUp struct {
 	grantedAt, roundAt, nextIdleGrant time.Duration
 	exhausted                         bool
 	laggards                          []*laggard
+	spare                             spare
+	// inFlight is whether rounds were at the start of this turn.
+	inFlight bool
 }
 
 // An Account is one receiver's use of the budget.
@@ -47,10 +51,18 @@ const idleGrant = 512 << 10
 const gainPerWrite, snapshotTime, mostGain = 2, 16 * time.Second, 64 << 20
 
 // NewCatchUp returns a leader's catch-up budget.
-func NewCatchUp(cfg *Config, send func(*pb.Message)) *CatchUp { return &CatchUp{cfg: cfg, send: send} }
+func NewCatchUp(cfg *Config, send func(*pb.Message)) *CatchUp {
+	return &CatchUp{cfg: cfg, send: send, spare: newSpare()}
+}
 
-// idleGap is the time without a new round after which idleGrant applies.
-func (c *CatchUp) idleGap() time.Duration { return c.cfg.Lag }
+// idleGap is the time without a new round after which idleGrant applies. Rounds in
+// flight may only be slow, because the link is full, so it takes longer to believe that they wait for the laggard.
+func (c *CatchUp) idleGap() time.Duration {
+	if c.inFlight {
+		return 2 * c.cfg.Lag
+	}
+	return c.cfg.Lag
+}
 
 // grant expires unused grants, except those of this turn, which nobody has had a chance to use.
 func (c *CatchUp) grant(now time.Duration, bytes int64) {
@@ -62,16 +74,23 @@ func (c *CatchUp) grant(now time.Duration, bytes int64) {
 
 // RoundBegan makes the grant for a round of so many bytes, in a group whose snapshot has snapshotBytes.
 func (c *CatchUp) RoundBegan(now time.Duration, bytes int, snapshotBytes int64) {
-	since := min(now-c.roundAt, c.idleGap())
+	since := min(now-c.roundAt, c.cfg.Lag)
 	atRate := func(perSecond int64) int64 { return perSecond * int64(since) / int64(time.Second) }
 	gain := gainPerWrite*int64(bytes) + atRate(max(snapshotBytes/int64(snapshotTime/time.Second), c.cfg.CatchUp))
 	c.roundAt = now
-	c.grant(now, int64(bytes)+min(gain, atRate(mostGain)))
+	c.grant(now, int64(bytes)+c.spare.allows(min(gain, atRate(mostGain)), atRate(c.cfg.CatchUp)))
+}
+
+// Timed takes the round trip of a prompt follower, or 0.
+func (c *CatchUp) Timed(now, took time.Duration) {
+	if took > 0 {
+		c.spare.add(c.cfg, now, took)
+	}
 }
 
 // Refill makes the grant of an idle leader, if that is due. Call it at the start of each turn.
-func (c *CatchUp) Refill(now time.Duration) {
-	c.exhausted = false
+func (c *CatchUp) Refill(now time.Duration, inFlight bool) {
+	c.exhausted, c.inFlight = false, inFlight
 	if now >= c.idleGrantAt() {
 		c.nextIdleGrant = now + time.Millisecond
 		c.grant(now, idleGrant)
@@ -88,6 +107,15 @@ func (c *CatchUp) Wake() time.Duration {
 	return c.idleGrantAt()
 }
 
+// ChunkBytes returns the size for the next pieces of a snapshot. A round waits for the piece
+// before it, in the leader and on its link, so those between rounds are small. A nil CatchUp has no rounds.
+func (c *CatchUp) ChunkBytes(now time.Duration) int {
+	if c != nil && now < c.roundAt+c.idleGap() {
+		return 32 << 10
+	}
+	return 256 << 10
+}
+
 // Send calls send for as long as there is more and the budget allows. The last message may overdraw the
 // account, but no debt keeps a receiver waiting for longer than Config.Retry. A nil CatchUp allows everything.
 func (c *CatchUp) Send(now time.Duration, a *Account, more func() bool, send func() (bytes int)) {
@@ -100,6 +128,7 @@ func (c *CatchUp) Send(now time.Duration, a *Account, more func() bool, send fun
 			c.exhausted = true
 			return
 		}
+		c.spare.used = true
 		a.used, a.usedAt = max(a.used, c.expired)+int64(send()), now
 	}
 }

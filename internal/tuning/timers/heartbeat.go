@@ -48,13 +48,13 @@ func (h *Heartbeat) RoundBegan(interval time.Duration) {
 }
 
 // Weigh takes whether a heavy round is under way. That may take long to answer, so the followers must not be quick
-// to suspect, until it has ended and as long again has passed for its replies.
+// to suspect, until it has ended and a little longer again has passed for its replies.
 func (h *Heartbeat) Weigh(heavy bool) {
 	switch {
 	case heavy:
 		h.heavyAt = cmp.Or(h.heavyAt, h.Now)
 	case h.heavyAt != 0:
-		h.heavyAt, h.heavyUntil = 0, h.Now+min(h.Now-h.heavyAt, h.Timing.Idle)
+		h.heavyAt, h.heavyUntil = 0, h.Now+min(h.Now-h.heavyAt, h.Timing.Idle)+h.Timing.Pulse
 	}
 	h.Busy = h.beatAt < h.busyUntil && !heavy && h.Now >= h.heavyUntil
 }

@@ -1,0 +1,72 @@
+package flow
+
+import (
+	"slices"
+	"time"
+)
+
+// A spare finds how much of its gain a catch-up may take, by what that does to the prompt followers' round trips.
+// Those grow with any queue that it causes, whether on a link, a disk or a processor.
+//
+// They also grow for other reasons. So when they do, the gain pauses, and its share is cut only if that helps.
+type spare struct {
+	share float64
+	// growth is the share's factor for each window that shows no harm. It is large until the first cut.
+	growth float64
+	// usual is the median of the last window that no catch-up can have delayed, and worse the one that began the pause, or 0.
+	usual, worse time.Duration
+
+	// The window under way has these samples, and clear counts those before it in which nothing was gained.
+	samples []time.Duration
+	began   time.Duration
+	used    bool
+	clear   int
+}
+
+const (
+	firstShare, leastShare  = 1.0 / 4, 1.0 / 32
+	quickGrowth, slowGrowth = 1.25, 1.04
+	// windowSamples is the fewest that make a window. It also lasts for a heartbeat, in which a full queue empties.
+	windowSamples = 16
+	// restWindows without a catch-up make the next begin afresh.
+	restWindows = 40
+)
+
+func newSpare() spare { return spare{share: firstShare, growth: quickGrowth} }
+
+// allows returns how much of a gain may be sent now. That is at least modest, until so much has done harm.
+func (s *spare) allows(gain, modest int64) int64 {
+	if s.worse != 0 {
+		return int64(float64(modest) * leastShare / firstShare)
+	}
+	return int64(max(s.share*float64(gain), min(s.share/firstShare, 1)*float64(modest)))
+}
+
+// add takes a round trip.
+func (s *spare) add(cfg *Config, now, took time.Duration) {
+	s.samples = append(s.samples, took)
+	if len(s.samples) < windowSamples || now < s.began+cfg.Heartbeat {
+		return
+	}
+	slices.Sort(s.samples)
+	median := s.samples[len(s.samples)/2]
+	harms := func(with, without time.Duration) bool { return with > without+without/5+cfg.Hedge/8 }
+	gained := s.used && s.worse == 0
+	switch {
+	case gained && s.usual != 0 && !harms(median, s.usual):
+		s.share = min(s.share*s.growth, 1)
+	case gained:
+		s.worse = median
+	case s.clear > 0: // the first such window may still have met the queue
+		if harms(s.worse, median) {
+			s.share, s.growth = max(s.share/2, leastShare), slowGrowth
+		}
+		s.usual, s.worse = median, 0
+	}
+	s.samples, s.began, s.used, s.clear = s.samples[:0], now, false, s.clear+1
+	if gained {
+		s.clear = 0
+	} else if s.clear == restWindows {
+		s.share, s.growth = firstShare, quickGrowth
+	}
+}
