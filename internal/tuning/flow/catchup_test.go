@@ -1,0 +1,50 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/tuning/timers"
+)
+
+// overLink runs a catch-up beside rounds that need 100 kB every 4 ms, on a link that carries so many bytes in that time.
+// It returns the rounds' median time, and how many bytes the catch-up has sent in ten seconds.
+func overLink(carries int, usual func(now time.Duration) time.Duration) (median time.Duration, sent int) {
+	const pace, round = 4 * time.Millisecond, 25_000
+	c := NewCatchUp(&Config{Timing: timers.Default(), Limits: DefaultLimits()}, nil)
+	var account Account
+	var times []time.Duration
+	queued := 0
+	for now := pace; now < 11*time.Second; now += pace {
+		c.Refill(now, true)
+		c.RoundBegan(now, round, 1<<30)
+		queued = max(queued-carries, 0)
+		took := usual(now) + pace*time.Duration(queued)/time.Duration(carries)
+		queued += 3 * round
+		c.Timed(now, took)
+		c.Send(now, &account, func() bool { return now > time.Second }, func() int {
+			size := c.ChunkBytes(now)
+			queued, sent = queued+size, sent+size
+			return size
+		})
+		times = append(times, took)
+	}
+	slices.Sort(times)
+	return times[len(times)/2], sent
+}
+
+func TestACatchUpTakesOnlyTheRoomThatThereIs(t *testing.T) {
+	const usual = 4 * time.Millisecond
+	median, sent := overLink(150_000, func(time.Duration) time.Duration { return usual })
+	if spare := 2500 * (150_000 - 75_000); median > usual*4/3 || sent < spare/2 {
+		t.Errorf("rounds take %v, and the catch-up has had %d bytes of a spare %d", median, sent, spare)
+	}
+}
+
+func TestACatchUpIsNotBlamedForOtherDelays(t *testing.T) {
+	_, sent := overLink(1<<30, func(now time.Duration) time.Duration { return (2 + now/time.Second*3) * time.Millisecond })
+	if sent < 8*mostGain {
+		t.Errorf("it has sent only %d MiB", sent>>20)
+	}
+}
