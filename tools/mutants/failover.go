@@ -74,7 +74,25 @@ var failoverMutants = []mutant{
 		{"protocol/voter/promiser.go", "missing[slot] || p.left[slot] ||", ""}, // which would shorten the wait too
 	}},
 	{"a wait for the leader that is shorter than a heartbeat", "TestALeaderWhoseLoadComesAndGoesIsNotReplaced", []edit{
-		{"tuning/timers/election.go", "asked = e.Timing.Suspect", "return e.Timing.Suspect / 8"},
+		{"tuning/timers/election.go", "asked = min(ifBusy, e.Timing.Suspect)", "return e.Timing.Suspect / 16"},
+	}},
+	{"a steady leader is given the longest wait", "TestASteadyLeaderIsReplacedWithin80ms", []edit{
+		{"tuning/timers/rhythm.go", "r.heard < r.steadyAt", "true"},
+	}},
+	{"a leader's stalls teach nothing", "TestQuickSuspicionHoldsNoNeedlessElection", []edit{
+		{"tuning/timers/rhythm.go", "*5/2", "*0"},
+	}},
+	{"a busy leader keeps no rhythm", "TestQuickSuspicionHoldsNoNeedlessElection", []edit{
+		{"tuning/flow/dispatch.go", "f.lastBeat != nil &&", "false &&"},
+	}},
+	{"a follower takes its own stall for the leader's", "TestQuickSuspicionHoldsNoNeedlessElection", []edit{
+		{"protocol/voter/member.go", "m.election.Woke()", ""},
+	}},
+	{"a needless election is not regretted", "TestOneNeedlessElectionEndsQuickSuspicion", []edit{
+		{"protocol/voter/gate.go", "m.election.Regret()", ""},
+	}},
+	{"a leader with long rounds is not busy", "TestLongRoundsDoNotDefeatAShortSuspicion", []edit{
+		{"tuning/timers/heartbeat.go", "h.rounds > 0 &&", "false &&"},
 	}},
 	{"a wait for the leader that never grows", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
 		{"tuning/timers/election.go", "e.recentLosses()-1", "0"},

@@ -20,6 +20,12 @@ func TestASteadyLeaderIsReplacedWithin80ms(t *testing.T) {
 		a, b, c, d, e := steady(w, second)
 		w.Require("it is", failoverTime(w, a, b, c, d, e) < 80*ms)
 	})
+	variant(t, "after an earlier freeze", func(w *World) {
+		a, b, c, d, e := steady(w, 16*second)
+		stall(w, 2*second, a)
+		w.Run(13 * second)
+		w.Require("it is", failoverTime(w, a, b, c, d, e) < 80*ms)
+	})
 	variant(t, "with long rounds", func(w *World) {
 		w.Timing.Pace, w.Timing.FixedPace = 16*ms, true
 		a, b, c, d, e := steady(w, second)

@@ -63,6 +63,9 @@ func (m *member) trackLeadership() {
 		m.election.SteppedDown(m.leader.outranked)
 		if !m.leader.succession.HasHandedOver() {
 			m.election.GaveUp(m.leader.term) // as its followers did, so that all wait equally long for the next
+			if m.term > m.leader.term && m.leader.beat.StalledBriefly() {
+				m.regretElection()
+			}
 		}
 		m.leader, m.steppedDownAt = nil, m.clock.Now
 		m.transfers.leaveToSuccessor()
@@ -72,6 +75,16 @@ func (m *member) trackLeadership() {
 		m.leader = newLeader(m.node, m.queue, m.rounds, m.notes, m.writer, m.transfers, m.pinger)
 		m.counters.Elections++
 		m.observe(Event{Kind: Elected, Who: m.me, Term: m.term})
+	}
+}
+
+// regretElection has every voter be slower to suspect its leader.
+func (m *member) regretElection() {
+	m.election.Regret()
+	for slot := range m.Roster.Seats.All() {
+		if slot != m.me.Slot {
+			m.sendTo(m.Roster.VoterOf(slot), &message.Hello{StalledBriefly: true})
+		}
 	}
 }
 

@@ -24,11 +24,9 @@ type Election struct {
 	losses   int
 	lostAt   time.Duration
 	lostTerm uint64
-	// rhythm is learned from the leader of heardTerm. suspect is the slot of the last leader that was lost, silent since suspectAt.
+	// rhythm was last learned from the leader of heardTerm.
 	rhythm    rhythm
 	heardTerm uint64
-	suspect   int
-	suspectAt time.Duration
 
 	campaignAt time.Duration
 	askedAt    time.Duration // when it first asked for pre-votes in this term, or 0
@@ -43,7 +41,7 @@ const NoLeader = -1
 
 // NewElection returns that of a new member.
 func (o *Outage) NewElection(slot int, preference *[]int) *Election {
-	e := &Election{Outage: o, slot: slot, preference: preference, startedAt: o.Now, Leader: NoLeader, suspect: NoLeader}
+	e := &Election{Outage: o, slot: slot, preference: preference, startedAt: o.Now, Leader: NoLeader}
 	e.rhythm.doubt(o.Timing.Settle)
 	e.campaignAfter(0)
 	return e
@@ -78,10 +76,10 @@ func (e *Election) lag() time.Duration {
 	return e.Timing.Lag
 }
 
-// Supports reports whether the leader has been silent for long enough to back a candidate. That is sooner than this
-// member would campaign: the prompt followers know a busy leader's rhythm best, and are no quorum by themselves.
+// Supports reports whether the leader has been silent for long enough to back a candidate. A follower that is not
+// prompt does so sooner than it would campaign, since the prompt ones are no quorum by themselves.
 func (e *Election) Supports() bool {
-	return e.Now >= e.leaderAt+e.patience(max(e.Timing.Quick, e.Timing.Promised(e.prompt())))
+	return e.Now >= e.leaderAt+e.patience(max(e.rhythm.wait(&e.Timing), e.Timing.Promised(e.prompt())))
 }
 
 func (e *Election) recentLosses() int {
@@ -105,17 +103,12 @@ func (e *Election) GaveUp(term uint64) {
 	const mostLosses = 6
 	if term != e.lostTerm {
 		e.losses, e.lostAt, e.lostTerm = min(e.recentLosses()+1, mostLosses), e.Now, term
-		e.suspect, e.suspectAt = e.Leader, e.leaderAt
 		e.rhythm.doubt(e.Timing.Settle)
 	}
 }
 
-// Spoke records any message from a slot. If that is a lost leader which the longest wait would have kept, suspicion was too quick.
-func (e *Election) Spoke(slot int) {
-	if slot == e.suspect && e.Now < e.suspectAt+e.Timing.Suspect {
-		e.rhythm.doubt(regretSettles * e.Timing.Settle)
-	}
-}
+// Regret records that an election was needless. These machines have stalls that their rhythm does not foretell.
+func (e *Election) Regret() { e.rhythm.doubt(regretSettles * e.Timing.Settle) }
 
 // silenceLimit is how long the leader may be silent before this member takes part in a roll
 // call. A busy leader does not shorten it, since a needless roll call costs far more than an election.

@@ -26,8 +26,8 @@ type Heartbeat struct {
 	// Lateness is the total time by which heartbeats have been over Timing.Slow late.
 	Lateness time.Duration
 
-	electedAt, beatAt, workedAt time.Duration
-	rounds                      int // begun since the last heartbeat
+	electedAt, beatAt, workedAt, turnAt time.Duration
+	rounds                              int // begun since the last heartbeat
 	// paced is the sum of the intervals of those rounds.
 	paced, busyUntil time.Duration
 	// heavyAt is when the heavy rounds under way began, or 0.
@@ -47,9 +47,10 @@ func (h *Heartbeat) RoundBegan(interval time.Duration) {
 	h.rounds, h.paced = h.rounds+1, h.paced+interval
 }
 
-// Weigh takes whether a heavy round is under way. That may take long to answer, so the followers must not be quick
+// Weigh is called in each turn, with whether a heavy round is under way. That may take long to answer, so the followers must not be quick
 // to suspect, until it has ended and a little longer again has passed for its replies.
 func (h *Heartbeat) Weigh(heavy bool) {
+	h.turnAt = h.Now
 	switch {
 	case heavy:
 		h.heavyAt = cmp.Or(h.heavyAt, h.Now)
@@ -90,6 +91,9 @@ func (h *Heartbeat) Sent(hasQuorum bool) {
 	h.rounds, h.paced = 0, 0
 	h.Weigh(h.heavyAt != 0)
 }
+
+// StalledBriefly reports, of a leader that has just been deposed, whether the longest wait would have kept it.
+func (h *Heartbeat) StalledBriefly() bool { return h.Now < h.turnAt+h.Timing.Suspect }
 
 // JustElected reports whether the other voters may still be starting.
 func (h *Heartbeat) JustElected() bool { return h.Now < h.electedAt+h.Timing.Election }

@@ -18,7 +18,7 @@ import "time"
 type Timing struct {
 	// Suspect is the longest that a follower waits for a silent leader that has said that it is busy.
 	Suspect time.Duration
-	// Quick is the shortest, for a leader whose rhythm has been steady.
+	// Quick is the shortest, for a leader whose rhythm has been steady. By the first campaign, all followers must be overdue a message.
 	Quick time.Duration
 	// Pulse is the longest time between a busy leader's messages to a prompt follower.
 	Pulse time.Duration
@@ -97,7 +97,7 @@ type Timing struct {
 func Default() Timing {
 	const ms, s = time.Millisecond, time.Second
 	return Timing{
-		Suspect: 140 * ms, Quick: 50 * ms, Pulse: 18 * ms,
+		Suspect: 140 * ms, Quick: 54 * ms, Pulse: 18 * ms,
 		Election: 450 * ms, Heartbeat: 50 * ms, Stagger: 30 * ms, Idle: s,
 		Forgive: 10 * s, Settle: 10 * s, Slow: 5 * ms, Avoid: time.Minute,
 		Pace: 6 * ms, Lag: 48 * ms, Hedge: 6 * ms, Hold: s, Round: 3 * s, LogTime: 10 * s, Retention: 3 * s,

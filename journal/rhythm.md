@@ -1,0 +1,37 @@
+# Suspecting a leader by its own rhythm
+<!-- topic: failovers and restarts -->
+
+**Chosen:** a follower waits two and a half times the longest silence that it has lately seen, from 54 to 140 ms.
+
+## The problem
+A frozen leader cost 152 to 209 ms, and the aim was 80. A stress test found two ways to make it worse. Two values of 256 KiB a second kept the leader from ever calling itself busy, so the gap was 473 to 531 ms.
+And a leader with long rounds did not begin the three between two heartbeats that made it busy.
+
+## Why this differs from the last adaptive wait
+[That one](timers.md) lost to a constant, because on a busy machine it grew far beyond 140 ms and prevented no election by it. This one can only be shorter than the constant, and must earn that:
+
+- It needs ten seconds of load first. Most needless elections had come in the first burst.
+- A silence of 56 ms brings the constant back. On a crowded machine those are common, so tests with real voters mostly run as before.
+- A follower that wakes late takes that for a stall of the whole machine.
+- A leader that finds itself deposed after a stall of under 140 ms tells the others, and all use the constant for an hour. So the quick wait can cost about one needless election an hour.
+
+A silence says something only if the leader would otherwise have spoken. So a busy leader repeats its last heartbeat to a prompt follower after 18 ms, and to the others after 57. Under load that sends nothing.
+
+## The silences
+These are single runs on an idle 32-core virtual machine, with TLS, as the prompt followers saw them.
+
+| load | longest while loading, ms | longest afterwards |
+|---|--:|--:|
+| one group, 20,000 commands a second | 25 | 22 |
+| ten groups, 170,000, with a core stolen | 51 | 26 |
+| four groups, 425,000, which overloaded the clients | 39 | 22 |
+| forty groups, 85,000, on two thirds of the cores | 143 | 38, and 93 as a drain began |
+
+## What went wrong on the way
+- **A wait of 50 ms was slower than one of 54.** A candidate needs a follower that is sent its rounds in batches, and that one may rightly have heard nothing for 57 ms. The first campaign was sometimes refused, and the next came 15 or 30 ms later.
+- **At first any follower backed a candidate after the least wait.** But a stall reorders the followers, so one that had not seen it became prompt, and campaigned at the next. Each now goes by what it has seen.
+- **Each follower was to notice a needless election by itself,** from the old leader's next message. The old leader speaks only to the new one.
+- **The Go client asked who leads only after 80 ms** if it had a spare connection. That is now 40.
+
+## Heavy rounds
+The longer wait now ends with the heavy round, plus as long again and 18 ms for its replies. A leader that freezes within that time is still given 450 ms: at two such rounds a second, about one freeze in twenty.

@@ -1,0 +1,22 @@
+# A catch-up takes only the room that there is
+<!-- topic: failovers and restarts -->
+
+**Chosen:** the leader watches its prompt followers' round trips. When they grow by a fifth it pauses the catch-up's gain, and halves that if the pause helps. Between rounds a snapshot goes in pieces of 32 KiB.
+
+## The problem
+A rebuild on a link that was two thirds full took the median write from 5 to 44 ms. [The budget](catch-up.md) knew the group's size and load, and nothing of the link. And a leader that began no round for 48 ms counted as idle and sent without limit, though the full link was the cause.
+
+## Options
+| option | outcome |
+|---|---|
+| a fixed gain of 4 MiB a second | 27 ms, and a large group would take minutes on any link |
+| compare with the round trip before the catch-up | not built. A load that rises meanwhile would starve the catch-up for good |
+| pause, and compare with that | the median still went from 9.2 to 17.7 ms, on crowded cores. One piece of 256 KiB is a queue by itself |
+| **the same, with small pieces** | see below |
+
+What keeps pace with the writes is never paused, so a catch-up always ends. A leader with rounds in flight now waits 96 ms before it believes that they need the laggard. Waiting until it missed a quorum's heartbeats took 450 ms, and a scenario caught that.
+
+Disks needed no change: a snapshot's writer already rests in proportion to the time that its steps take.
+
+## What it costs
+A rebuild on a full link takes longer. A leader with under twenty rounds a second is still taken to be idle between them, so its few clients can meet a full link.
