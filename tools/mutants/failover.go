@@ -82,7 +82,7 @@ var failoverMutants = []mutant{
 	{"a leader's stalls teach nothing", "TestQuickSuspicionHoldsNoNeedlessElection", []edit{
 		{"tuning/timers/rhythm.go", "*5/2", "*0"},
 	}},
-	{"a busy leader keeps no rhythm", "TestQuickSuspicionHoldsNoNeedlessElection", []edit{
+	{"a busy leader keeps no rhythm", "TestASteadyLeaderIsReplacedWithin80ms", []edit{
 		{"tuning/flow/dispatch.go", "f.lastBeat != nil &&", "false &&"},
 	}},
 	{"a follower takes its own stall for the leader's", "TestQuickSuspicionHoldsNoNeedlessElection", []edit{

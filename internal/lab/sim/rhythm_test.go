@@ -26,6 +26,13 @@ func TestASteadyLeaderIsReplacedWithin80ms(t *testing.T) {
 		w.Run(13 * second)
 		w.Require("it is", failoverTime(w, a, b, c, d, e) < 80*ms)
 	})
+	variant(t, "with pauses in its load", func(w *World) {
+		a, b, c, d, e := steady(w, 0)
+		w.Run(200 * ms)
+		writeSteadily(w, second, a, b, c, d, e)
+		w.Run(500 * ms)
+		w.Require("it is", failoverTime(w, a, b, c, d, e) < 80*ms)
+	})
 	variant(t, "with long rounds", func(w *World) {
 		w.Timing.Pace, w.Timing.FixedPace = 16*ms, true
 		a, b, c, d, e := steady(w, second)
