@@ -33,6 +33,7 @@ and for [each series of runs](runs).
 - [storage](storage.md): Storage that two processes can share without a lock
 
 ## Failovers and restarts
+- [a-large-death](a-large-death.md): Noticing a large process's death
 - [catch-up](catch-up.md): A leader rations what it sends to a voter that is behind
 - [dead-learners](dead-learners.md): A learner that dies
 - [fast-failover](fast-failover.md): Replacing a frozen leader
@@ -41,8 +42,10 @@ and for [each series of runs](runs).
 - [large-restarts](large-restarts.md): A large group restarts without copying its data
 - [leader-margin](leader-margin.md): How much slower a leader may be
 - [restarts](restarts.md): How long a restart takes
+- [rhythm](rhythm.md): Suspecting a leader by its own rhythm
 - [slow-disks](slow-disks.md): No timeout has a ceiling, since a disk may be slow
 - [slow-leaders](slow-leaders.md): Replacing a slow leader, by measurement
+- [spare-capacity](spare-capacity.md): A catch-up takes only the room that there is
 - [split-votes](split-votes.md): Elections on a slow network
 - [starved-leaders](starved-leaders.md): Elections on starved machines
 - [timers](timers.md): Which adaptive timeouts beat a constant
