@@ -31,7 +31,8 @@ func Start() (pid int, err error) {
 	for i := range all.Val {
 		all.Val[i] = ^all.Val[i]
 	}
-	if err = unix.PthreadSigmask(unix.SIG_SETMASK, &all, &before); err == nil {
+	err = unix.PthreadSigmask(unix.SIG_SETMASK, &all, &before)
+	if err == nil {
 		pid = spawn(pipe[0], &name)
 		_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) // the same call has just worked
 	}
