@@ -31,7 +31,7 @@ So a witness is widened in place. One entry adds an absent sixth voter and the b
 
 The trap is a log that has that entry although three slots went on without it. A roll call that believed it would leave out one of those three. So the sixth counts in no roll call until a handoff has seated it. `spec/widen.pml` loses a write without that rule.
 
-The simulator found two mistakes. A claimant on another slot's disk widened the group and was then refused, which left four of five needed for good. And a `recover` that was planned by the sixth process, before it had a slot, was never obeyed.
+The simulator found three mistakes. A claimant on another slot's disk widened the group and was then refused, which left four of five needed for good. And a `recover` that was planned by the sixth process, before it had a slot, was never obeyed. The third took 3,000 seeds: a sixth process that rightly waited, since another slot was refused, did not say why.
 
 ## What the large search found
 The search with three terms and two unsound slots had never been finished. It ran at 35,000 states a second, and by the five-slot model's growth had some 150 million to visit. Two sound reductions took the search with one unsound slot from 9,696,269 states to 1,639,600. A call is given up once more slots are ahead of it than it can leave out or bear, and of two equal slots only one takes a step.
@@ -41,8 +41,8 @@ The search with three terms and two unsound slots had never been finished. It ra
 No rule was added. The second call rests on four disks that the first has superseded, and the model now counts such a disk as unsound. The mutant `PROMISE_FORGIVEN` keeps the old reading.
 That reading loses no write either, by an argument that Spin has not checked. Had the first founding saved anything, four slots would have its term, and one of them would be sound in the second call and refuse. Afterwards it can save nothing, since three of the second call's slots run no other process. Both foundings have all that was saved before. They have different IDs, so if they meet, the group latches.
 
-Mended, the search was still going at 40 million states. Most were calls for a term that already had its entry, which can finish only if a handoff lowers some slot's term. So the model now asserts that no such handoff exists (`no_stale_handoff`), and gives those calls up.
-**It then holds, in 513,927 states and 33 s.** It still finds the counterexample above. The five-slot search fell from 1,747,028 states to 108,624.
+Mended, the search holds, in 49,751,020 states and 40 minutes. Most were calls for a term that already had its entry, which can finish only if a handoff lowers some slot's term. So the model now asserts that no such handoff exists (`no_stale_handoff`), and gives those calls up.
+**That leaves 513,927 states and 33 s.** It still finds the counterexample above. The five-slot search fell from 1,747,028 states to 108,624.
 
 ## What it costs
 Four groups on one machine of 32 cores, at 20,000 commands a second, in alternating runs of `measure --fleet 4 load`, without and with `--six-slots`:
@@ -65,6 +65,6 @@ The aim was 15 s for 40 groups, under load and on ext4. That has not been shown.
 
 ## What remains
 - Two dark hosts still keep a witness down, and so does a third voter that restarts beside them. It now waits for one of the two.
-- `migrate`, and `init` on shared hosts, give five slots. The rules for shared hosts count to four of six, but no model or scenario has them with six.
+- `migrate`, and `init` on shared hosts, give five slots. The rules for shared hosts count to four of six, which two scenarios check, and no model.
 - No real cluster has run the manifests with six, nor `widen` there.
-- Of 2,000 seeds of `TestRandomWithWitnessesOfSix`, 42 and 349 fail. In both, the simulated operator names a witness as dead that is only unreachable. That is [a known limit](../docs/limits.md#a-witness-wrongly-named-as-dead), which the referee does not excuse. The witnesses' own referees found nothing, and a data group cannot see their size. With five slots, none of 2,000 seeds did that. `TestRandomOfSix` and `TestRandomWidening` passed 2,000 each.
+- Of 2,000 seeds of `TestRandomWithWitnessesOfSix`, 42 and 349 fail. In both, the simulated operator names a witness as dead that is only unreachable. That is [a known limit](../docs/limits.md#a-witness-wrongly-named-as-dead), which the referee does not excuse. The witnesses' own referees found nothing, and a data group cannot see their size. With five slots, none of 2,000 seeds did that. `TestRandomOfSix` passed 3,000, and `TestRandomWidening` 4,000.

@@ -208,6 +208,7 @@ func TestAWitnessIsWidenedOnlyWhenThatIsHarmless(t *testing.T) {
 	staysFive := func(w *World) *Process {
 		sixth := w.Widen()
 		w.Throughout(20*second, "it has five slots", func() bool { return w.Roster().Shape() == roster.Five })
+		w.Require("the sixth says why it waits", sixth.Is(voter.Waiting)() && sixth.Status().Grounds == evidence.NotWidened)
 		return sixth
 	}
 	variant(t, "a voter is down", func(w *World) {
@@ -254,5 +255,32 @@ func TestASixthSlotCountsInNoRollCallUntilItHasBeenSeated(t *testing.T) {
 		restart(&six[0])
 		seated(w, six...)
 		kept()
+	})
+}
+
+func TestAWitnessOfSixThatSharesHostsRestartsWithoutOneOnlyIfNoneRanAlone(t *testing.T) {
+	variant(t, "after a power cut", func(w *World) {
+		w.WitnessesShape = roster.Six
+		x, six := sharingWitness(w)
+		kept := save(w, "saved")
+		x.Run(5 * second)
+		seated(x, cutPower(six, 0)...)
+		kept()
+		restart(&six[0])
+	})
+	variant(t, "four ran alone, of which three are restored and one stays dark", func(w *World) {
+		w.WitnessesShape = roster.Six
+		x, six := sharingWitness(w)
+		x.Isolate(six[4:]...)
+		backups := backUpAll(six)
+		save(w, "saved")
+		w.Run(10 * second)
+		x.Excuse()
+		kill(six...)
+		x.Heal()
+		restartAllOn(six[:3], backups)
+		restartAll(six[4:])
+		latched(x, six[0], "it shares its groups' hosts")
+		restart(&six[3])
 	})
 }

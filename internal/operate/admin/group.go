@@ -9,6 +9,7 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -173,7 +174,9 @@ func describe(a Answer) Process {
 }
 
 // IsHeldOff reports whether the process is kept from its slot only by a voter that is alive.
-func (p Process) IsHeldOff() bool { return p.Is(voter.Waiting) && p.Status.Grounds != "" }
+func (p Process) IsHeldOff() bool {
+	return p.Is(voter.Waiting) && p.Status.Grounds != "" && p.Status.Grounds != evidence.NotWidened
+}
 
 // takeOccupant removes from Others the process that stands for a slot.
 func (g *Group) takeOccupant(slot int, home string, answers []Answer) Process {

@@ -15,6 +15,8 @@ const (
 	ForeignStorage    Grounds = "foreign-storage"
 	ForkedStorage     Grounds = "forked-storage"
 	OlderBuild        Grounds = "older-build"
+	// NotWidened says nothing against the claimant, which does not store it.
+	NotWidened Grounds = "not-widened"
 )
 
 // BySeal reports whether the grounds can be that the slot has another seal than the storage.
@@ -34,6 +36,8 @@ func (g Grounds) Reason() string {
 		return "this storage belongs to another slot, group or fleet"
 	case ForkedStorage:
 		return "this storage holds one side of a fork"
+	case NotWidened:
+		return "the witness gets its sixth slot once its other five voters all keep up, and its upgrade is finished"
 	case OlderBuild:
 		return "this build is too old: the group has used features that it lacks, so run a newer one"
 	}

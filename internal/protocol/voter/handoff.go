@@ -3,6 +3,7 @@ package voter
 import (
 	"slices"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
@@ -109,6 +110,8 @@ func (l *leader) timeLearner(seat *roster.Seat, h *handoff, needsIncumbent bool)
 func (l *leader) widenFor(claimant roster.Occupant) {
 	if l.Roster.Level >= session.SixSlotsLevel && len(l.Healthy(false)) == l.Roster.Slots() {
 		l.propose(roster.Widen, claimant, "")
+	} else {
+		l.tell(claimant.Process, &message.Ruling{Claimant: claimant.Boot, Refusal: evidence.NotWidened, At: l.History().Position()})
 	}
 }
 
