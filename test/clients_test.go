@@ -34,16 +34,19 @@ type connector func(*testing.T, []string) stockClient
 
 func goRedis(protocol int) connector {
 	return func(t *testing.T, addrs []string) stockClient {
-		client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs, Protocol: protocol})
-		t.Cleanup(func() { client.Close() })
-		return func(ctx context.Context, words ...string) (string, error) {
-			var args []any
-			for _, word := range words {
-				args = append(args, word)
-			}
-			reply, err := client.Do(ctx, args...).Result()
-			return fmt.Sprint(reply), err
+		return throughGoRedis(t, redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs, Protocol: protocol}))
+	}
+}
+
+func throughGoRedis(t *testing.T, client *redis.ClusterClient) stockClient {
+	t.Cleanup(func() { client.Close() })
+	return func(ctx context.Context, words ...string) (string, error) {
+		var args []any
+		for _, word := range words {
+			args = append(args, word)
 		}
+		reply, err := client.Do(ctx, args...).Result()
+		return fmt.Sprint(reply), err
 	}
 }
 

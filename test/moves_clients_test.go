@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -29,9 +30,16 @@ func redisCLI(t *testing.T, addrs []string) stockClient {
 }
 
 // A counter goes up by one with every call, while its hash slot goes back and forth.
-// Each return closes a connection, perhaps after a refusal. Only rueidis may notice, and those calls must not have counted.
+// Each return closes a connection, perhaps after a refusal. Only rueidis may notice, and go-redis if the moves
+// outrun its map. Those calls must not have counted.
 func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
+	const settled = "go-redis with time to reload its map"
+	var reloading *redis.ClusterClient
 	for name, connect := range map[string]connector{
+		settled: func(t *testing.T, addrs []string) stockClient {
+			reloading = redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs, Protocol: 3})
+			return throughGoRedis(t, reloading)
+		},
 		"go-redis": goRedis(3), "rueidis": newRueidis, "redis-cli": redisCLI, "redis-py": redisPy, "ioredis": ioredis,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,6 +63,7 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 						// The documented answer once a move has taken a second. It must not have counted.
 					case name == "rueidis" && wasClosed(err) && closings.Add(-1) >= 0:
 					case name == "rueidis" && wasSpent(err) && refusals.Add(-1) >= 0:
+					case name == "go-redis" && (redis.HasErrorPrefix(err, "MOVED") || wasSpent(err)) && refusals.Add(-1) >= 0:
 					case err != nil || n <= last || n > last+1+inDoubt:
 						t.Errorf("after %d, the counter is %q: %v", last, reply, err)
 						stop()
@@ -65,18 +74,37 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 			}()
 			for move := range 6 {
 				enough := calls.Load() + 3
-				g.Await("the client has made some calls", func() error {
+				hasMadeEnough := func() error {
 					if calls.Load() < enough && !t.Failed() {
 						return fmt.Errorf("it has made %d", calls.Load())
 					}
 					return nil
-				})
+				}
+				g.Await("the client has made some calls", hasMadeEnough)
+				if name == settled && move > 0 {
+					g.awaitOwnerIn(reloading, "ue")
+					enough = calls.Load() + 1
+					g.Await("its last redirected call has ended", hasMadeEnough)
+					time.Sleep(time.Second) // for which a voter takes a redirected connection to be in a pipeline, and does not close it
+				}
 				closings.Store(int64(min(move, 1)))
 				refusals.Store(int64(min(move, 1)))
 				g.finish(g.order("ue"))
 			}
 		})
 	}
+}
+
+// awaitOwnerIn waits until a client's map gives a key to the group that has it.
+func (g *twoGroups) awaitOwnerIn(client *redis.ClusterClient, key string) {
+	owner := g.finished.OwnerOfKey([]byte(key))
+	g.Await("the client has reloaded its map", func() error {
+		master, err := client.MasterForKey(g.t.Context(), key)
+		if err == nil && !slices.Contains(g.Config.Peers(owner), master.Options().Addr) && !g.t.Failed() {
+			return fmt.Errorf("it names %s", master.Options().Addr)
+		}
+		return err
+	})
 }
 
 func TestAParcelTravelsWithTLSAndAPassword(t *testing.T) {
