@@ -107,11 +107,11 @@ func holders(running []*voter) (seated []*voter) {
 
 func (w *world) mend(group int) bool { return mendAmong(w.seats[group]) }
 
-// mendAmong does what an operator would, until five of a group's running processes are ready.
+// mendAmong does what an operator would, until each of a group's slots has a process that is ready.
 func mendAmong(running []*voter) bool {
 	return await(patience, func() bool {
 		var seated []*voter
-		if await(3, func() bool { seated = holders(running); return len(seated) == 5 }) {
+		if await(3, func() bool { seated = holders(running); return len(seated) == len(running[0].peers()) }) {
 			return true
 		}
 		if len(seated) == 0 {

@@ -116,5 +116,7 @@ func wideScenarios() []scenario {
 	for _, f := range lossyFaults {
 		list = append(list, f.scenario())
 	}
-	return list
+	return append(list,
+		storms(scenario{name: "overlaps-six", six: true, stakes: p(9, 12, 19)}, func(seconds float64) { rage(seconds, withPowerCuts, diskOverlaps, noChore) }),
+		storms(scenario{name: "widen", hosts: 5, apart: true, stakes: p(9, 12, 19)}, widen))
 }

@@ -18,7 +18,11 @@ func (s scenario) witnessFlags() []string {
 	case s.shared || s.machines && !s.apart:
 		return []string{"--witnesses", "2", "--witnesses-share-hosts"}
 	}
-	return []string{"--witnesses", "2", "--witness-hosts", namesOf(witnessHosts)}
+	flags := []string{"--witnesses", "2", "--witness-hosts", namesOf(witnessHosts)}
+	if s.apart && s.from == "" { // init would put twelve voters on the ten hosts
+		flags = append(flags, "--witness-slots", "5")
+	}
+	return flags
 }
 
 // startWitnesses starts those that fleet.toml has.
@@ -26,10 +30,44 @@ func (w *world) startWitnesses() {
 	for n, row := range w.rows("witness") {
 		w.witnesses = append(w.witnesses, nil)
 		for slot, addr := range row {
-			w.witnesses[n] = append(w.witnesses[n], &voter{witness: true, group: n, slot: slot, addr: addr, home: addr, disk: w.diskAt(ipOf(addr))})
+			w.witnesses[n] = append(w.witnesses[n], newWitnessVoter(n, slot, addr))
 		}
 		revive(w.witnesses[n]...)
 	}
+}
+
+func newWitnessVoter(n, slot int, addr string) *voter {
+	return &voter{witness: true, group: n, slot: slot, addr: addr, home: addr, disk: w.diskAt(ipOf(addr))}
+}
+
+// widen gives the witnesses their sixth slots. The new voters start amid a storm in the others, which then goes on in all.
+func widen(seconds float64) {
+	command := []string{"widen", "--timeout", "3s"}
+	if !expect(p(419), await(patience, func() bool { w.operate(command...); return len(w.rows("witness")[0]) == 6 }), "widen added no slot") {
+		return
+	}
+	var sixths []*voter
+	for n, row := range w.rows("witness") {
+		sixths = append(sixths, newWitnessVoter(n, 5, row[5]))
+	}
+	inWitnesses := []overlap{
+		onSome("kill some", anyWitness, 1, 5, func(vs []*voter) { kill(vs...); inEach(vs, func(v *voter) { lasting(); revive(v) }) }),
+		onSome("pause", anyWitness, 1, 3, func(vs []*voter) { defer freeze(vs...)(); lasting() }),
+	}
+	rage(seconds/4, inWitnesses, nil, func() func() {
+		inEach(sixths, func(v *voter) {
+			revive(v)
+			sleep(w.between(0, 1.5))
+			kill(v)
+		})
+		return nil
+	})
+	for n, v := range sixths {
+		w.witnesses[n] = append(w.witnesses[n], v)
+	}
+	revive(sixths...)
+	persist(p(419), command...)
+	rage(seconds/2, slices.Concat(plainOverlaps, inWitnesses, []overlap{powerCut}), diskOverlaps, noChore)
 }
 
 var harms = []struct {
