@@ -57,7 +57,11 @@ The second sitting had witnesses of six slots, of which four must sync, and the 
 Express rounds did add two fifths to the dozen's, because each full round forgave the debt. A full round now earns none. An interval of 1 ms gave `idle` 2.7/5.0 at 676 µs, against 2.9/5.7 at 871 with none, and 3.3/5.2 at 463 with 2 ms.
 With 8 ms at half load `forty` had 14.5/29, and with 2 ms 26/49, while `four` had 9.3/16 and 8.2/15. So 6 ms is a compromise.
 
+**A leader that waits reads no clients, so it used to sleep through a full round.** The dozen's had 380 operations. The interval now ends when the round should be full, by the recent rate.
+On five crowded cores that were 85% busy with two groups at 35,000 a second each, five alternating windows had medians of 13.1 to 18.3 ms (14.3 in the middle) against 15.7 to 18.3 (17.8), for about 2 µs more. Rounds of 1,024 had 20.4.
+
 A witness's rounds that merely overlap gained nothing (6.2/12.4 for 6.0/12.7), since its leader hears nobody while it syncs. With the sync on another thread `four` had 7.7/12.7 for 8.6/13.5, and with a late sync `ten` had 4.9/8.3 for 5.5/9.5.
+On those five cores, with four light groups, a receipt took 1.8 times as long as a commit. With the spare follower and the sync on another thread it took 1.55 times, and with overlapping rounds too, 1.4.
 
 ## Notes sent straight to a witness's voters
 

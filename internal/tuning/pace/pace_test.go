@@ -37,7 +37,7 @@ func TestExpressRoundsAreEarlyButNoMoreInNumber(t *testing.T) {
 	for _, every := range []int{1, 3} {
 		var p Pacer
 		rounds, early := 0, 0
-		for now := time.Duration(0); now < 400*ms; now += ms {
+		for now := Longest; now < Longest+400*ms; now += ms {
 			p.Arrived()
 			s := p.State()
 			s.Operations, s.Express = 1, rounds%every == 0
@@ -56,12 +56,22 @@ func TestExpressRoundsAreEarlyButNoMoreInNumber(t *testing.T) {
 	}
 }
 
+func TestABusyGroupWaitsOnlyUntilItsRoundShouldBeFull(t *testing.T) {
+	var p Pacer
+	for now := 4 * ms; now < 100*ms; now += 4 * ms {
+		p.Began(now, State{Operations: 2 * FullRound}, Longest)
+	}
+	if wait := p.State().Next() - p.BeganAt; (wait - 2*ms).Abs() > ms/100 {
+		t.Errorf("it waits %v", wait)
+	}
+}
+
 func TestAFullRoundEarnsNoExpressOne(t *testing.T) {
 	var p Pacer
-	p.Began(0, State{Operations: FullRound}, 4*ms)
+	p.Began(8*ms, State{Operations: FullRound}, 4*ms)
 	s := p.State()
 	s.Express = true
-	if got := s.Next(); got != 4*ms {
+	if got := s.Next(); got != 12*ms {
 		t.Errorf("it begins at %v", got)
 	}
 }
