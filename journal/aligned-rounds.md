@@ -1,6 +1,8 @@
 # Aligned rounds, and what else shortens a receipt
 <!-- topic: speed -->
 
+[One rule](one-rule-for-rounds.md) has since replaced most of this.
+
 **Chosen:** the groups that share a witness begin their rounds together. The witness has no pace of its own, and waits up to 1 ms for their notes.
 On slow disks the interval leaves it time to finish. A leader may have sixteen small rounds unanswered, and sends each entry to a witness once. Busy groups use both witnesses.
 The worst tail of large groups had another cause, [the sweeper](sweeper.md#short-strides).

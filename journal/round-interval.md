@@ -1,6 +1,8 @@
 # Rounds that follow the load, and what a witness adds to them
 <!-- topic: speed -->
 
+[One rule](one-rule-for-rounds.md) has since replaced most of this.
+
 **Chosen:** the interval between rounds is 1 to 16 ms, by how busy the machine is. A small round waits for the last one's syncs. Up to twenty groups share one witness of their pair.
 A leader keeps its syncs on the loop until it uses 0.6 of a core.
 
