@@ -25,7 +25,7 @@ func openAs(fs storage.FS, path string, id storage.Identity, seed uint64) *stora
 	copy(key[:], fmt.Sprint(seed))
 	d := storage.Open(fs, path, id, rand.NewChaCha8(key))
 	d.SegmentBytes, d.AheadBytes, d.StepBytes = 200, 1600, 64 // so only some records get zeros after them
-	d.StampsEnd = true
+	d.StampsEnd, d.CachedBytes = true, int64(seed%2)<<30
 	return d
 }
 

@@ -173,6 +173,9 @@ func (o *Writer) writeChunkedFile(name fileName, head []byte, next Chunks, urgen
 		return logFile{}, err
 	}
 	written, err := w.publish()
+	if o.uncaches(w.written) {
+		_ = w.file.Uncache()
+	}
 	return logFile{name: name, end: w.written, writtenFile: o.under(name.String(), written)}, err
 }
 
@@ -201,6 +204,9 @@ func (o *Writer) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 			hurried := urgent || o.checkpoint.isBehind(o.LogBytes(), o.dir.SegmentBytes)
 			if err := w.file.Flush(!hurried); err != nil {
 				return err
+			}
+			if w.written/o.dir.SegmentBytes > flushed/o.dir.SegmentBytes && o.uncaches(w.written) {
+				_ = w.file.Uncache()
 			}
 			flushed = w.written
 			o.dir.pace(step, hurried)
