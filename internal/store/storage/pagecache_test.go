@@ -1,0 +1,117 @@
+package storage_test
+
+import (
+	"bytes"
+	"testing"
+
+	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/store/storage"
+)
+
+const block = 4 << 10
+
+// pageCache follows which blocks a kernel would keep of the files that are written through it.
+type pageCache struct {
+	storage.FS
+	blocks map[uint64]map[int64]bool // by inode
+	reads  int                       // of blocks that were written in part, and were not cached
+}
+
+type inner = storage.Folder
+
+type cachedFolder struct {
+	inner
+	cache *pageCache
+}
+
+type cachedFile struct {
+	storage.File
+	cache  *pageCache
+	offset int64
+}
+
+func (c *pageCache) Make(path string) (storage.Folder, error) {
+	folder, err := c.FS.Make(path)
+	return cachedFolder{folder, c}, err
+}
+
+func (f cachedFolder) Folder(name string) (storage.Folder, error) {
+	folder, err := f.inner.Folder(name)
+	return cachedFolder{folder, f.cache}, err
+}
+
+func (f cachedFolder) Create(name string) (storage.File, error) {
+	file, err := f.inner.Create(name)
+	return &cachedFile{File: file, cache: f.cache}, err
+}
+
+func (f cachedFolder) Reuse(name string) (storage.File, error) {
+	file, err := f.inner.Reuse(name)
+	return &cachedFile{File: file, cache: f.cache}, err
+}
+
+func (f *cachedFile) touch(from, to int64) {
+	info := must(f.Stat())
+	if f.cache.blocks[info.Inode] == nil {
+		f.cache.blocks[info.Inode] = map[int64]bool{}
+	}
+	for at := from / block * block; at < to; at += block {
+		if isPartial := from > at || to < min(at+block, info.Size); isPartial && at < info.Size && !f.cache.blocks[info.Inode][at] {
+			f.cache.reads++
+		}
+		f.cache.blocks[info.Inode][at] = true
+	}
+}
+
+func (f *cachedFile) Write(data []byte) (int, error) {
+	f.touch(f.offset, f.offset+int64(len(data)))
+	f.offset += int64(len(data))
+	return f.File.Write(data)
+}
+
+func (f *cachedFile) WriteAt(data []byte, at int64) (int, error) {
+	f.touch(at, at+int64(len(data)))
+	return f.File.WriteAt(data, at)
+}
+
+func (f *cachedFile) Zero(from, to int64) error {
+	f.touch(from, to)
+	return f.File.Zero(from, to)
+}
+
+func (f *cachedFile) Uncache() error {
+	delete(f.cache.blocks, must(f.Stat()).Inode)
+	return f.File.Uncache()
+}
+
+func TestALargeLogLeavesThePageCacheAndItsSparesAreNotReadBack(t *testing.T) {
+	const segment, perCycle = 16 * block, 400
+	for _, large := range []bool{false, true} {
+		cache := &pageCache{FS: memfs.New(), blocks: map[uint64]map[int64]bool{}}
+		w := populate(t, open(cache, "data", 1))
+		w.dir.SegmentBytes, w.dir.AheadBytes = segment, 0
+		if large {
+			w.dir.CachedBytes = 2 * segment
+		}
+		for range 3 {
+			for i := range perCycle {
+				last := w.saved.last()
+				r := storage.Record{Term: last.Term, Entries: entries(last.Term, last.Index+1, last.Index+1)}
+				r.Entries[0].Data = bytes.Repeat([]byte{1}, 3000+7*i)
+				check(t, w.own.Append(r))
+				w.saved = w.saved.with(r)
+			}
+			expect(t, w.dir, w.saved)
+			at := w.saved.last()
+			check(t, w.own.Checkpoint(snapshot(at)))
+			w.saved.base, w.saved.commit, w.saved.entries = at, at.Index, nil
+		}
+		cached := 0
+		for _, blocks := range cache.blocks {
+			cached += len(blocks) * block
+		}
+		if isFew := cached < 8*segment; isFew != large || cache.reads > 0 {
+			t.Errorf("with large %v, %d KiB are cached, and writes had to read %d blocks", large, cached>>10, cache.reads)
+		}
+	}
+}
