@@ -114,7 +114,7 @@ and for [each series of runs](runs).
 - [expiry-events](expiry-events.md): Expiry events
 - [hashes-and-lists](hashes-and-lists.md): Hashes and lists
 - [id-window](id-window.md): The window for IDs
-- [large-stores](large-stores.md): A store of a million sessions waits for memory
+- [large-stores](large-stores.md): Why nine million sessions were slower than a few
 - [late-repeats](late-repeats.md): A repeat that arrives after its ID is forgotten
 - [once](once.md): An ID on any write
 - [passing-aliases](passing-aliases.md): Passing an alias on in a transaction

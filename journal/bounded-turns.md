@@ -52,3 +52,20 @@ An index of rows and replies by hash slot would end the scans, but would cost ev
 - A follower applies in one turn all that it has learnt to be committed. Only what its leader may have in flight bounds that.
 - A founding looks at every row, while the group serves nothing. So does the `Align` of an old release's log.
 - A snapshot's head sorts up to 16,384 revoked tokens and 4,096 fences, which is a millisecond or two.
+
+## Results
+
+Each is one run, on a 32-core AMD EPYC virtual machine that ran nothing else, unless it says otherwise. The first three had three groups, TLS and 50,000 calls a second, whose calm p99 was 7.5 ms.
+edbca18c's figures for those are from four crowded cores, so they show the kind of fault and not the size of the gain.
+
+| event | edbca18c | now |
+|---|---|---|
+| 100,000 sessions expire, with a consumer | up to 46,000 calls over 100 ms | p99 9.5 ms, and 16 at most. The consumer had all after 3.7 s |
+| a fence hands over 100,000 | up to 578 calls over 100 ms | p99 9.0, and 14 at most |
+| three groups become four, and three again | 156 s, with 14,000 calls over 100 ms | 9.9 and 17.5 s; p99 17.5 and 14.6, and 90 at most. The fleet was new, so it remembered few replies, and we did not record the plan's time |
+| 25,000 sessions of 16 kB expire; both builds on three crowded cores | a bystander's median of 185 ms | 4.7 |
+| a group grows to 4.3 million TTLs | stalls of up to 791 ms, and elections | no election. The voters' longest turns were 5.2, 8.9, 10.6, 14.6 and 16.6 ms |
+| `bursty` | p99 35 to 80 | 29 |
+
+**Two aims are missed.** The turns of 15 and 17 ms were on the two followers that are sent entries in batches, and took a tenth as many turns. No commit waits for those. We did not find the cause of the 10.6.
+In `bursty` half of the machine was idle, and the store was not among the top of its profile. By calculation a burst writes 770 MB a second of noise to one disk.

@@ -48,7 +48,7 @@ the seconds after all 22,500 sessions are created in one burst.
 
 **Mapped slabs were kept.** Huge pages save about a tenth of the store's time, but the first touch of each one stops the
 voter's loop: for 0.5 ms at the median in one trial, and 7.5 ms in another, against 15 ms for a whole write. (Whether
-that caused the 512 ms above is not known.)
+that caused the 512 ms above is not known.) A large store [now has them](large-stores.md), touched first by another thread.
 
 What slabs cost: 300 lines, and memory that the runtime does not guard. The first eight slabs come from the heap, so
 that simulations map nothing and the race detector sees most tests. Like Go's own allocator they never move a record,
