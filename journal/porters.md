@@ -20,6 +20,20 @@ That allows some 600,000 a second, and 400,000 with the loop two thirds busy.
 
 Connections are accepted by the voter's loop, move to a porter with their requests still in flight, and come back when it is quiet or no longer leads. So a quiet voter has no porter, and runs the same functions one after another.
 
+## Where the time goes
+These are µs a command in the leader, from perf, in single runs. The host stole up to three cores in `crowd`. Without porters both rows fail calls.
+
+| | the loop | of that: applying | copying results | entries and messages | porters | of that: parsing | replies | TLS | sockets | sending to followers |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `peak` at 300,000 | **2.0** | 0.9 | 0.14 | 0.34 | 3.1 | 1.1 | 0.4 | 0.5 | 0.4 | 1.5 |
+| `crowd` | 3.4 | 1.5 | 0.3 | 0.43 | 9.5 | 2.5 | 1.2 | 1.5 | 2.4 | 2.2 |
+
+- **The helpers stay, for the followers' links alone.** Their 1.5 µs would nearly double the loop. Only `prefetch.go` went.
+- **Parsing takes 0.25 µs while its memory is in the cache,** so the rest is misses, and the parser was left alone.
+- **A small burst costs the loop its cache lines,** which a porter wrote last. Taking it in, copying its results and ending it took 1.18 µs a command in `crowd` at 80,000, on a crowded machine.
+  With the next bursts fetched ahead it took 0.67. That is one run each, and the second had a quieter minute: applying, which did not change, fell from 0.96 to 0.80.
+- That change also spared TLS a read that could find nothing, and a copy of a write's only record. Those two were not timed alone.
+
 ## How many porters
 The first build always used four. These are single runs of 7 s on an idle machine of 32 cores, with a real disk, while large rounds still waited twice. Each cell has write p50/p99 in ms, and µs a command in the servers.
 
@@ -44,6 +58,7 @@ So threads buy latency with CPU, mostly because quicker turns mean more packets,
 ## Wrong guesses
 - **That threads could take turns at the exception for heavy commands.** The existing tests, run with porters, showed that a connection alone on its thread then got twice the turns of the others. Threads now publish their first claim, and the oldest wins.
 - **That a command could be admitted and charged by two separate looks at the budget.** Another thread may change it in between. `admit` now decides for both.
+- **That a porter ends each visit in its turn.** A loop that stops closes its connections after its last turn, so the first porter to stop kept the lock, and the process never exited. `TestPortersStopThoughEachStillHasAConnection` hangs without the mend.
 
 ## What is weaker than on one thread
 - A budget can be passed by 64 KiB for each thread, and memory is taken back a turn or two late. No input is read meanwhile.
