@@ -152,6 +152,12 @@ func newDeadEnd(m model, open, later []*Call) deadEnd {
 	return deadEnd{m, string(addresses), len(later)}
 }
 
+// hasPassed reports whether no later state can explain an answer, since the key's versions only rise.
+// Without this, the search would try every subset of the writes that are open beside it.
+func (m model) hasPassed(c *Call) bool {
+	return c.Answered && c.Status == session.OK && c.Version < m.highest
+}
+
 // explains searches for an order of the calls that are open, and then of the
 // later ones. An answer that fits now and changes nothing need never be tried
 // elsewhere. That is the reason not to use Porcupine, which tries every subset of
@@ -159,6 +165,9 @@ func newDeadEnd(m model, open, later []*Call) deadEnd {
 func (m model) explains(open, later []*Call, tried map[deadEnd]bool) bool {
 	for len(later) > 0 && !slices.ContainsFunc(open, func(c *Call) bool { return c.ended < later[0].began }) {
 		open, later = append(slices.Clip(open), later[0]), later[1:]
+	}
+	if slices.ContainsFunc(open, m.hasPassed) {
+		return false
 	}
 	without := func(i int) []*Call { return slices.Concat(open[:i], open[i+1:]) }
 	for i, c := range open {
