@@ -38,6 +38,7 @@ and for [each series of runs](runs).
 - [dead-learners](dead-learners.md): A learner that dies
 - [fast-failover](fast-failover.md): Replacing a frozen leader
 - [full-disks](full-disks.md): A voter on a full disk rejoins with the least room
+- [gaps-in-rolling-restarts](gaps-in-rolling-restarts.md): The gaps in a rolling restart
 - [grey-failures](grey-failures.md): A leader that loses packets, lacks CPU or cannot reach its witnesses
 - [large-restarts](large-restarts.md): A large group restarts without copying its data
 - [leader-margin](leader-margin.md): How much slower a leader may be

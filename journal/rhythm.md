@@ -27,6 +27,10 @@ These are single runs on an idle 32-core virtual machine, with TLS, as the promp
 | four groups, 425,000, which overloaded the clients | 39 | 22 |
 | forty groups, 85,000, on two thirds of the cores | 143 | 38, and 93 as a drain began |
 
+## On a crowded machine
+Two fleets of three groups ran side by side on three shared cores, with bursts of 24 busy processes. One had this wait, and the other the constant. They held 54 and 57 elections in 150 s on tmpfs, and 45 and 40 in 200 s on a disk that stalled for seconds.
+So it adds none where machines are very crowded. One that is mostly quiet, with rare stalls of 54 to 140 ms, was tried only in the simulator.
+
 ## What went wrong on the way
 - **A wait of 50 ms was slower than one of 54.** A candidate needs a follower that is sent its rounds in batches, and that one may rightly have heard nothing for 57 ms. The first campaign was sometimes refused, and the next came 15 or 30 ms later.
 - **At first any follower backed a candidate after the least wait.** But a stall reorders the followers, so one that had not seen it became prompt, and campaigned at the next. Each now goes by what it has seen.

@@ -12,7 +12,7 @@ A rebuild on a link that was two thirds full took the median write from 5 to 44 
 | a fixed gain of 4 MiB a second | 27 ms, and a large group would take minutes on any link |
 | compare with the round trip before the catch-up | not built. A load that rises meanwhile would starve the catch-up for good |
 | pause, and compare with that | the median still went from 9.2 to 17.7 ms, on crowded cores. One piece of 256 KiB is a queue by itself |
-| **the same, with small pieces** | see below |
+| **the same, with small pieces** | on crowded cores and links of 200 Mbit/s, 17.3 ms before and 16.8 meanwhile, where the old budget went from 5.2 to 14.2. The rebuild took 25 s in place of 10. The first run was too noisy to prove much |
 
 What keeps pace with the writes is never paused, so a catch-up always ends. A leader with rounds in flight now waits 96 ms before it believes that they need the laggard. Waiting until it missed a quorum's heartbeats took 450 ms, and a scenario caught that.
 
