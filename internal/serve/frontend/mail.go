@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/muster/internal/store/offheap"
+	"example.com/muster/internal/store/cacheline"
 )
 
 // mail is what other threads have left for one. Each kind keeps its order.
@@ -75,7 +75,7 @@ func (s *Service) collect() {
 	}
 	clear(got.guessed)
 	for i, b := range got.bursts {
-		prefetchAfter(got.bursts, i, func(next *burst) { offheap.Prefetch(next.conn) })
+		prefetchAfter(got.bursts, i, func(next *burst) { cacheline.Prefetch(next.conn) })
 		b.takeBack()
 		s.leave()
 	}
@@ -92,7 +92,7 @@ func (s *Service) takeInMail() {
 	got.bursts, m.bursts = m.bursts, got.bursts[:0]
 	m.mu.Unlock()
 	for i, b := range got.bursts {
-		prefetchAfter(got.bursts, i, func(next *burst) { offheap.Prefetch(next.line) })
+		prefetchAfter(got.bursts, i, func(next *burst) { cacheline.Prefetch(next.line) })
 		s.takeIn(b)
 	}
 	clear(got.bursts)
@@ -102,7 +102,7 @@ func (s *Service) takeInMail() {
 // in each, waiting for them one by one took the voter's thread as long as applying them.
 func prefetchAfter(bursts []*burst, i int, more func(*burst)) {
 	if i+4 < len(bursts) {
-		offheap.Prefetch(bursts[i+4])
+		cacheline.Prefetch(bursts[i+4])
 	}
 	if i+2 < len(bursts) {
 		bursts[i+2].results.Prefetch()

@@ -1,6 +1,6 @@
 package session
 
-import "example.com/muster/internal/store/offheap"
+import "example.com/muster/internal/store/cacheline"
 
 // A slab's memory can be given back only when all of its blocks are free, so deleting
 // most records of one size would leave many slabs nearly empty. Compaction moves the
@@ -83,7 +83,7 @@ func (t *table) evacuate(i uint32) {
 		for ; offset < s.fresh && n < lookahead; offset += s.blockSize {
 			if isFree[offset/leastBlock/64]&(1<<(offset/leastBlock%64)) == 0 {
 				keys[n], n = memory[offset:offset+s.blockSize], n+1
-				offheap.PrefetchAll(keys[n-1][:1])
+				cacheline.PrefetchAll(keys[n-1][:1])
 			}
 		}
 		for k := range n {

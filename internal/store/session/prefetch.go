@@ -1,6 +1,6 @@
 package session
 
-import "example.com/muster/internal/store/offheap"
+import "example.com/muster/internal/store/cacheline"
 
 // A large store is far beyond any cache, and finding a record takes a chain of dependent loads: the index's
 // slot, the page, its cell, and the record. One at a time, each costs 100 to 300 ns. So the store decodes many
@@ -53,7 +53,7 @@ type chain struct {
 
 func (t *table) chainOf(key []byte) chain {
 	s, hash := t.index.locate(key)
-	offheap.Prefetch(s)
+	cacheline.Prefetch(s)
 	return chain{table: t, shard: s, hash: hash, row: noRow}
 }
 
@@ -66,18 +66,18 @@ func follow(chains []chain) {
 		c := &chains[i]
 		c.row = c.shard.likelyRow(c.hash)
 		if c.row != noRow {
-			offheap.Prefetch(&c.table.pages[c.row/pageSize])
+			cacheline.Prefetch(&c.table.pages[c.row/pageSize])
 		}
 	}
 	for i := range chains {
 		if c := &chains[i]; c.row != noRow {
-			offheap.PrefetchAll(c.table.pages[c.row/pageSize].cells[c.row%pageSize:][:1])
+			cacheline.PrefetchAll(c.table.pages[c.row/pageSize].cells[c.row%pageSize:][:1])
 		}
 	}
 	for i := range chains {
 		if c := &chains[i]; c.row != noRow {
 			c.record = c.table.at(c.row)
-			offheap.PrefetchAll(c.record[:1])
+			cacheline.PrefetchAll(c.record[:1])
 		}
 	}
 }
@@ -85,7 +85,7 @@ func follow(chains []chain) {
 // prefetch asks for the slots where a search for a hash usually ends.
 func (s *shard) prefetch(hash uint32) {
 	home := s.home(hash)
-	offheap.PrefetchAll(s.slots[home:min(home+4, len(s.slots))])
+	cacheline.PrefetchAll(s.slots[home:min(home+4, len(s.slots))])
 }
 
 func (s *shard) likelyRow(hash uint32) row {
@@ -100,7 +100,7 @@ func (s *shard) likelyRow(hash uint32) row {
 func (c *chain) prefetchRecord() { prefetchRecord(c.record) }
 
 // prefetchRecord leaves the end of a long one to the processor, which follows a copy by itself.
-func prefetchRecord(encoded []byte) { offheap.PrefetchAll(encoded[:min(len(encoded), smallRecord)]) }
+func prefetchRecord(encoded []byte) { cacheline.PrefetchAll(encoded[:min(len(encoded), smallRecord)]) }
 
 // prefetch asks for the memory that some ops will need, and returns a chain for each.
 func (s *Store) prefetch(ops []decodedOp) []chain {
@@ -133,9 +133,9 @@ func (s *Store) prefetch(ops []decodedOp) []chain {
 // prefetch asks for the beginning of a batch, which another thread may have made.
 func (b *Batch) prefetch() {
 	const header = 128
-	offheap.PrefetchAll(b.order[:min(len(b.order), 1)])
-	offheap.PrefetchAll(b.reads[:min(len(b.reads), header)])
-	offheap.PrefetchAll(b.writes[:min(len(b.writes), header)])
+	cacheline.PrefetchAll(b.order[:min(len(b.order), 1)])
+	cacheline.PrefetchAll(b.reads[:min(len(b.reads), header)])
+	cacheline.PrefetchAll(b.writes[:min(len(b.writes), header)])
 }
 
 // prefetch asks for the op's value, which decoding has passed over.

@@ -1,6 +1,6 @@
 package session
 
-import "example.com/muster/internal/store/offheap"
+import "example.com/muster/internal/store/cacheline"
 
 // Results keeps copies of results, for answers that cannot be given yet. The zero value is empty and ready for use.
 //
@@ -28,8 +28,8 @@ func (rs *Results) Keep(res *Result) {
 
 // Prefetch begins to fetch the memory of the first copies, whether or not they have been made.
 func (rs *Results) Prefetch() {
-	offheap.PrefetchAll(rs.All[:min(cap(rs.All), 2)])
-	offheap.PrefetchAll(rs.bytes[:min(cap(rs.bytes), max(len(rs.bytes), 256), 1<<10)])
+	cacheline.PrefetchAll(rs.All[:min(cap(rs.All), 2)])
+	cacheline.PrefetchAll(rs.bytes[:min(cap(rs.bytes), max(len(rs.bytes), 256), 1<<10)])
 }
 
 // Size returns how many bytes a copy of the result takes.
