@@ -22,8 +22,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/lab/bench/report"
 )
@@ -127,23 +125,15 @@ func (b *Bench) keyPrefix(group int) string {
 
 func (b *Bench) shareOf(l *lane) float64 { return l.mix.popular.share() / float64(len(b.load.Groups)) }
 
-// pace sleeps in the kernel. With one of Go's timers it would wake on any thread, whose cache has none of its lanes.
 func (b *Bench) pace(first int) {
-	tick := b.load.Tick
-	phase := tick * time.Duration(first) / time.Duration(b.load.Pacers)
-	for next := clock(); ; {
+	ticker := time.NewTicker(b.load.Tick)
+	defer ticker.Stop()
+	for {
 		select {
 		case <-b.stop:
 			return
-		default:
+		case <-ticker.C:
 		}
-		if left := next - clock(); left > 0 {
-			timeout := unix.NsecToTimeval(int64(left))
-			_, _ = unix.Select(0, nil, nil, nil, &timeout)
-			continue
-		}
-		next = clock()
-		next += tick - (next+phase)%tick
 		for i := first; i < len(b.lanes); i += b.load.Pacers {
 			b.lanes[i].tick()
 		}
