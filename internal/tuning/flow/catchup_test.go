@@ -48,3 +48,15 @@ func TestACatchUpIsNotBlamedForOtherDelays(t *testing.T) {
 		t.Errorf("it has sent only %d MiB", sent>>20)
 	}
 }
+
+func TestACatchUpIsNotBlamedForAStrayBadMoment(t *testing.T) {
+	_, sent := overLink(1<<30, func(now time.Duration) time.Duration {
+		if now%(500*time.Millisecond) < 50*time.Millisecond {
+			return 20 * time.Millisecond
+		}
+		return 2 * time.Millisecond
+	})
+	if sent < 7*mostGain {
+		t.Errorf("it has sent only %d MiB", sent>>20)
+	}
+}

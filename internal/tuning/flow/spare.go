@@ -8,13 +8,16 @@ import (
 // A spare finds how much of its gain a catch-up may take, by what that does to the prompt followers' round trips.
 // Those grow with any queue that it causes, whether on a link, a disk or a processor.
 //
-// They also grow for other reasons. So when they do, the gain pauses, and its share is cut only if that helps.
+// They also grow for other reasons. So when they do, the gain pauses, and its share is cut only if that
+// helps, and they grow again as soon as it resumes. After a bad window the next is usually better whatever is done.
 type spare struct {
 	share float64
 	// growth is the share's factor for each window that shows no harm. It is large until the first cut.
 	growth float64
 	// usual is the median of the last window that no catch-up can have delayed, and worse the one that began the pause, or 0.
 	usual, worse time.Duration
+	// blamed means that the last window was a pause's, and better than the one before the pause.
+	blamed bool
 
 	// The window under way has these samples, and clear counts those before it in which nothing was gained.
 	samples []time.Duration
@@ -24,8 +27,9 @@ type spare struct {
 }
 
 const (
-	firstShare, leastShare  = 1.0 / 4, 1.0 / 32
-	quickGrowth, slowGrowth = 1.25, 1.04
+	// The group is a voter short meanwhile, so the share has a floor.
+	firstShare, leastShare  = 1.0 / 4, 1.0 / 8
+	quickGrowth, slowGrowth = 1.25, 1.06
 	// windowSamples is the fewest that make a window. It also lasts for a heartbeat, in which a full queue empties.
 	windowSamples = 16
 	// restWindows without a catch-up make the next begin afresh.
@@ -52,16 +56,17 @@ func (s *spare) add(cfg *Config, now, took time.Duration) {
 	median := s.samples[len(s.samples)/2]
 	harms := func(with, without time.Duration) bool { return with > without+without/5+cfg.Hedge/8 }
 	gained := s.used && s.worse == 0
+	blamed := s.blamed
+	s.blamed = false
 	switch {
 	case gained && s.usual != 0 && !harms(median, s.usual):
 		s.share = min(s.share*s.growth, 1)
+	case gained && blamed:
+		s.share, s.growth, s.worse = max(s.share/2, leastShare), slowGrowth, median
 	case gained:
 		s.worse = median
 	case s.clear > 0: // the first such window may still have met the queue
-		if harms(s.worse, median) {
-			s.share, s.growth = max(s.share/2, leastShare), slowGrowth
-		}
-		s.usual, s.worse = median, 0
+		s.blamed, s.usual, s.worse = harms(s.worse, median), median, 0
 	}
 	s.samples, s.began, s.used, s.clear = s.samples[:0], now, false, s.clear+1
 	if gained {
