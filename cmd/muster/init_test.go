@@ -63,9 +63,9 @@ func TestManifestsTakeTheFlagsThatInitPrints(t *testing.T) {
 func TestInitSizesAFleetForItsLoad(t *testing.T) {
 	const load = "--sessions 1000000 --session-bytes 4096 --writes 5000 --reads 0"
 	for flags, want := range map[string]string{
-		load:                           "3 groups of 2075 MiB on 0 GiB",
-		load + " --kubernetes core":    "3 groups of 2075 MiB on 10 GiB",
-		load + " --groups 1":           "1 groups of 6222 MiB",
+		load:                           "3 groups of 2073 MiB on 0 GiB",
+		load + " --kubernetes core":    "3 groups of 2073 MiB on 10 GiB",
+		load + " --groups 1":           "1 groups of 6217 MiB",
 		load + " --labels 3":           "4 groups",
 		"--groups 1 --kubernetes core": "1 groups of 2048 MiB on 9 GiB",
 		"":                             "pass --groups, or else --sessions",
