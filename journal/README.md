@@ -141,6 +141,7 @@ and for [each series of runs](runs).
 - [io-threads](io-threads.md): A busy loop has helpers move its bytes
 - [large-values](large-values.md): Large values, and the pace of checkpoints
 - [load-generator](load-generator.md): The load generator
+- [long-tails](long-tails.md): Long tails
 - [many-clients](many-clients.md): Costs that grow with groups times clients
 - [near-witnesses](near-witnesses.md): The near witness
 - [one-rule-for-rounds](one-rule-for-rounds.md): One rule for rounds, and a shorter receipt

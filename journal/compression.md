@@ -41,6 +41,16 @@ Entries and transfers do without them, since a leader's loop makes those.
 
 A snapshot shrinks to 0.46 with MinLZ, at 1.0 µs a session, and to 0.32 with Huffman codes too, at 1.8.
 
+On an idle 32-core machine, `half --values json` had these write p50/p99 in ms, in turn, for 4 s each. The host stole under 0.4 cores.
+
+| | | | | servers, µs a command |
+|---|---|---|---|--:|
+| plain | 30.6, and 1% failed | 13.7/22.5 | 14.5/22.9 | 20 to 25 |
+| MinLZ alone | 14.0/23.7 | 11.8/20.1 | 11.4/19.8 | 21 to 22 |
+| diffs too | **10.0/17.4** | **8.9/15.2** | **9.3/16.1** | 21 to 22 |
+
+So it saves no CPU: what it costs is about what it saves in links and files. The gain is the disk's.
+
 **Diffs within an entry would gain nothing,** since it seldom has two writes of one key. These are against the store, whose record the write must fetch anyway.
 A library can take the old value as a dictionary, but S2 and Zstandard index it first, which costs more than the rest together. So the diff is ours, in 150 lines. It knows no format.
 
@@ -64,6 +74,8 @@ Whoever can write beside a secret and see the compressed length can guess that s
 A window for each sender would do for entries, but a snapshot does not know who wrote what. So one rule serves both: **keys share a window if the same users may write them,** since those may read them too.
 While any writer has prefixes, only values are compressed. Keys, owners, IDs and aliases are not, since a user may be unable to see an alias of its own session.
 
+The first version made a diff in 1.4 µs, and hashed each ID twice. Trying an unchanged length first, and fetching only the sessions ahead, took the leader's extra cost from 2.0 to 1.55 µs a write, and a follower's from 1.15 to 0.85.
+
 ## The disk
 
 | | before | now |
@@ -72,6 +84,11 @@ While any writer has prefixes, only values are compressed. Keys, owners, IDs and
 | the old snapshot is kept, to be overwritten | always | up to 128 MiB |
 
 With all of this `carrier` took at most 48 GB in its first run, of 70 s. Loading it wrote 64 GB.
+
+## A restart
+
+Both of a restart's cores now work: one reads, expands and checks, while the other applies. A voter that is being rebuilt writes its first snapshot without Huffman codes, since the group waits for that.
+A log of the same length now holds five times the writes. With a million sessions a restart replays up to 2.2 million, where it replayed 0.9. That is the price of snapshots that are a third as frequent.
 
 ## What is left
 

@@ -23,6 +23,8 @@ func checkJSON(body Body, text []byte) error {
 	switch body.(type) {
 	case *Claim, *Answer: // see evidence.Summary.Abridge
 		length, values = 3<<20, 32<<10
+	case *Hello: // it may relay a witness's records
+		length = 3 << 20
 	case *Prepare: // its order may have a ledger in which every hash slot is a range of its own
 		length, values = 3<<20, 16*keyspace.HashSlots
 	}

@@ -12,6 +12,9 @@ import (
 // WitnessLevel is the feature level that witnesses need.
 const WitnessLevel = 5
 
+// LongTailsLevel is the feature level of [witness.Table.LongTails]. The data group needs it too, since its founders read the tail.
+const LongTailsLevel = ConsumersLevel
+
 // RecordsOp returns the op that performs a request. It is a read if the request would not change the store as it is now.
 func (s *Store) RecordsOp(q *witness.Request, scratch []byte) Op {
 	if q.Ceilings.Consumers != "" && s.level < ConsumersLevel { // it was not invited, and a follower may be unable to parse it
@@ -19,7 +22,8 @@ func (s *Store) RecordsOp(q *witness.Request, scratch []byte) Op {
 		plain.Ceilings.Consumers, q = "", &plain
 	}
 	op := Op{Kind: ChangeRecords, Value: q.Append(scratch[:0])}
-	if s.records == nil || s.records.OnlyReads(q) {
+	unparsable := s.level < LongTailsLevel && witness.TailBytes(q.Entries...) > witness.ShortTail // by an older follower; as a read it is refused
+	if s.records == nil || unparsable || s.records.OnlyReads(q) {
 		op.Kind = ReadRecords
 	}
 	return op
@@ -53,6 +57,7 @@ func (s *Store) useRecords(op *Op, res *Result) Status {
 	} else {
 		s.records.PinsSources = s.level >= pinsSourcesLevel
 		s.records.KeepsConsumers = s.level >= ConsumersLevel
+		s.records.LongTails = s.level >= LongTailsLevel
 		s.recordsReply = s.records.Apply(&q)
 	}
 	res.Records = &s.recordsReply

@@ -13,6 +13,9 @@ const MaxConsumersBytes = 1 + 8<<10
 // ticketKeepsConsumers goes in the Ticket of a note's reply, which an earlier build ignores.
 const ticketKeepsConsumers = 1
 
+// TakesLongTails reports whether this answers a note, and its witness can parse one with more than ShortTail.
+func (r *Reply) TakesLongTails() bool { return r.KeepsConsumers() }
+
 // KeepsConsumers reports whether this answers a note, and its witness can parse one that has Ceilings.Consumers.
 func (r *Reply) KeepsConsumers() bool { return r.Op == Note && r.Ticket == ticketKeepsConsumers }
 

@@ -38,7 +38,7 @@ func (r *kept) covers(q *Request) bool {
 	return r.Noted && !r.movesBase(q) && q.End() <= r.End().Index && r.Ceilings.Max(q.Ceilings) == r.Ceilings
 }
 
-func (r *kept) note(q *Request) Status {
+func (r *kept) note(q *Request, longestTail int) Status {
 	if status := r.judge(q); status != OK || r.covers(q) {
 		return status
 	}
@@ -48,7 +48,7 @@ func (r *kept) note(q *Request) Status {
 		passed = countUpTo(q.Base.Index, r.Base.Index, r.Tail)
 		fresh = fresh[countUpTo(r.End().Index, q.after(), fresh):]
 	}
-	if TailBytes(r.Tail[passed:]...)+TailBytes(fresh...) > MaxTail {
+	if TailBytes(r.Tail[passed:]...)+TailBytes(fresh...) > longestTail {
 		return Full
 	}
 	r.Tail = slices.Delete(r.Tail, 0, passed)

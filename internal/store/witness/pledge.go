@@ -24,12 +24,12 @@ func (t *Table) pledge(q *Request) Status {
 }
 
 // note performs one for a record of the group. A pledge ends once a note tells of another era, list or holdings.
-func (g *group) note(r *kept, q *Request) Status {
+func (g *group) note(r *kept, q *Request, longestTail int) Status {
 	if g.pledged == nil {
-		return r.note(q)
+		return r.note(q, longestTail)
 	}
 	was := *r
-	status := r.note(q)
+	status := r.note(q, longestTail)
 	if r.Noted != was.Noted || r.Base.Founding != was.Base.Founding || !r.List.Equal(was.List) || r.digest != was.digest {
 		g.pledged = nil
 	}

@@ -33,8 +33,8 @@ const (
 	MaxRecords = 8
 	// MaxGranted bounds Record.Granted.
 	MaxGranted = 32
-	// MaxTail bounds the [TailBytes] of a record, and of a note.
-	MaxTail = 128 << 10
+	// MaxTail bounds the [TailBytes] of a record, and of a note. ShortTail does so unless the table has LongTails.
+	MaxTail, ShortTail = 512 << 10, 128 << 10
 )
 
 // An ID names a record. It is random, and never used again.

@@ -13,6 +13,8 @@ type Table struct {
 	PinsSources bool
 	// KeepsConsumers invites notes with Ceilings.Consumers. It is not stored either.
 	KeepsConsumers bool
+	// LongTails allows MaxTail. It is not stored, and is set at the same feature level, so one invitation serves for both.
+	LongTails bool
 }
 
 // A group is what a table has of one data group.
@@ -145,11 +147,18 @@ func (t *Table) change(q *Request) Status {
 	case r.Closed():
 		return Closed
 	case q.Op == Note:
-		return t.groups[q.Group].note(r, q)
+		return t.groups[q.Group].note(r, q, t.longestTail())
 	case q.Op == Take:
 		return r.take(q, t.PinsSources)
 	}
 	return OK // a Create was repeated, since IDs are random
+}
+
+func (t *Table) longestTail() int {
+	if t.LongTails {
+		return MaxTail
+	}
+	return ShortTail
 }
 
 func (t *Table) create(q *Request) Status {

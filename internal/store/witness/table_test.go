@@ -40,7 +40,7 @@ func (b bench) record() *Record { return &b.Apply(&Request{Op: Read}).Records[0]
 func (b bench) expect(want Status, q Request) Reply {
 	b.t.Helper()
 	require.NoError(b.t, q.Decode(q.Append(nil)))
-	before, onlyReads, loaded := b.Items(), b.OnlyReads(&q), new(Table)
+	before, onlyReads, loaded := b.Items(), b.OnlyReads(&q), &Table{LongTails: b.LongTails}
 	for _, item := range before {
 		require.NoError(b.t, loaded.Load(item))
 	}
@@ -228,14 +228,18 @@ func TestAClosedRecordCanOnlyBeRead(t *testing.T) {
 }
 
 func TestTailsAndRecordsAreBounded(t *testing.T) {
-	b, half := newBench(t), [][]byte{make([]byte, MaxTail/2)}
-	q := note(first, 11, 5, 5, 5)
-	q.Entries = half
-	b.expect(OK, q)
-	q.After = 6
-	b.expect(Full, q)
-	q.Base.Index = 6
-	b.expect(OK, q)
+	var b bench
+	for _, longest := range []int{ShortTail, MaxTail} {
+		b = newBench(t)
+		b.LongTails = longest == MaxTail
+		q := note(first, 11, 5, 5, 5)
+		q.Entries = [][]byte{make([]byte, longest/2)}
+		b.expect(OK, q)
+		q.After = 6
+		b.expect(Full, q)
+		q.Base.Index = 6
+		b.expect(OK, q)
+	}
 	for n := range byte(MaxRecords - 1) {
 		b.expect(OK, b.creation(ID{9, n}))
 	}

@@ -1,0 +1,34 @@
+# Long tails
+<!-- topic: speed -->
+
+**Chosen:** a note's tail may have 256 KiB, not 64, while the fleet logs under 24 MiB a second. Above that, a large round still waits for its commit and then for a receipt, since that is quicker.
+
+## The problem
+
+A round that fits in no tail is noted as the base once it has committed. That adds a witness's whole round to its clients' wait, just at the peak.
+[Compression](compression.md) removed most of that for JSON, since five times as many writes now fit.
+
+## Why the entry must be in the note
+
+A note that only named the entry could overlap the commit for nothing. But take a power cut, after which no log has an entry that the record names. In one run it was never committed, and the group must restart by itself.
+In the other it was answered, and the disks have been restored. The bytes are the same, so one of two promises breaks. A note must therefore bring the entry, or follow its commit.
+Bringing it costs the witness five copies, on one loop that all its groups share.
+
+## The runs
+
+These are write p50/p99 in ms, on an idle 32-core machine, in turn, for 4 s each. The host stole under 0.4 cores, and no call failed.
+
+| row | the fleet logs, MB/s (calculated) | 64 KiB | 256 KiB | servers' µs a command |
+|---|--:|---|---|---|
+| `peak`, JSON | 18 | 15.8/27, 13.4/26, 12.0/21 | **12.5**/44, **10.9/21, 9.5/16** | 12 to 13, then 15 to 16 |
+| `half`, JSON | 26 | **10.0/17, 8.9/15, 9.3/16** | 10.4/18, 9.2/16, 9.8/17 | 21 to 22 in both |
+| `half`, noise | 136 | **15.3/24, 13.8/22, 13.4/20** | 25.1/49, 17.9/32, 16.5/31 | 19 to 22, then 23 to 27 |
+
+**The guess that a longer tail always helps was wrong again,** as it was [before](aligned-rounds.md). With noise it doubles what the disk writes.
+The limit of 24 MiB lies between the first two rows, and is no more exact than that. The rule that switches between the two was not itself timed.
+It goes by what is logged, and not by what is noted, which would make it swing. A group knows only its own rate, and takes the others to be like it.
+
+## Compatibility
+
+An older witness, or an older founder, cannot parse a tail of over 128 KiB. So a leader sends one only at feature level 7, and to a witness whose receipts say that it has that level too.
+A witness below it refuses such a note without logging it.
