@@ -38,10 +38,15 @@ The search with three terms and two unsound slots had never been finished. It ra
 
 **After 22 million states it broke `one_author_a_term`.** Two slots promise through copies, and are then rebuilt by handoffs of the old era, which the model took to forgive the promises. The call founds its era. Those two old disks, the slot that was left out, and two restored disks then promise the same term again. With five slots the third promiser of the first call would have been asked. Two terms show it too, in 4,194 states, once a sound promise may end a waiting twin. The model had forbidden that by accident.
 
-No rule was added. The second call rests on four disks that the first has superseded, and the model now counts such a disk as unsound. The mutant `PROMISE_FORGIVEN` keeps the old reading.
-That reading loses no write either, by an argument that Spin has not checked. Had the first founding saved anything, four slots would have its term, and one of them would be sound in the second call and refuse. Afterwards it can save nothing, since three of the second call's slots run no other process. Both foundings have all that was saved before. They have different IDs, so if they meet, the group latches.
+At first no rule was added. The model counted a disk that a founding has superseded as unsound, with an argument that the old reading loses no write.
+A second reader, also a model, rejected that. The manual calls a rebuilt slot sound once it is seated, so each call is within the stated limit, and five slots come through the same faults.
+And the argument covered only equal terms. If the second call's term is lower, the first founding outranks the writes that follow, and only seals and outvoting stand in its way.
+`TestARollCallOfSixDoesNotOutlastHandoffs` made the production code found one era twice. It takes two copies and then two restored disks, so no crash or partition does it.
 
-Mended, the search holds, in 49,751,020 states and 40 minutes. Most were calls for a term that already had its entry, which can finish only if a handoff lowers some slot's term. So the model now asserts that no such handoff exists (`no_stale_handoff`), and gives those calls up.
+**The rule is that a witness's roll call is abandoned if a log has changed since the survey,** as an operator's already was. Both handoffs end after the survey, so the second seat entry is new, and is on a sound promiser.
+It holds for five slots too, since a witness can be widened between a survey and its promises. It costs one more attempt, after the promisers' timeout, when a log has grown in between. With it the old reading holds, in 539,956 states. The mutant `LOGS_MAY_GROW` lacks it.
+
+With the assumption, the search held, in 49,751,020 states and 40 minutes. Most were calls for a term that already had its entry, which can finish only if a handoff lowers some slot's term. So the model now asserts that no such handoff exists (`no_stale_handoff`), and gives those calls up.
 **That leaves 513,927 states and 33 s.** It still finds the counterexample above. The five-slot search fell from 1,747,028 states to 108,624.
 
 ## What it costs

@@ -41,6 +41,7 @@ byte log[TERMS + 1];     /* the set of entries up to this one; 0 if none was wri
 byte era[TERMS + 1];     /* the term of the roll call that this entry descends from */
 byte stored[TERMS + 1];  /* how many slots have acknowledged it, up to SAVE */
 byte best[TERMS + 1];    /* the greatest log among the promisers of this term */
+byte seats[TERMS + 1];   /* how often a handoff has rebuilt a slot that had promised this term */
 
 #define NOBODY   0
 #define PROMISER 'P'
@@ -173,9 +174,16 @@ inline seat() {
 #ifndef LOSS_ONLY
 	for (u : t + 1 .. TERMS) { require(no_stale_handoff, !log[u]) }
 #endif
+#if SLOTS == 6 && !defined(LOGS_MAY_GROW)
+	for (u : 2 .. TERMS) { seats[u] = seats[u] + HAS(slot[s].promised, u) }
+#endif
 	slot[s].term = t;
 	store_entry()
 }
+
+/* A roll call of a witness of six is abandoned if a promiser's log has changed since the survey, which precedes every promise.
+ * One seat entry may have been in the logs already. A second is later, and is on four slots, so on a sound promiser. */
+#define LOG_HAS_GROWN (seats[t] > 1)
 
 /* -- The roll call with term t -- */
 
@@ -240,16 +248,11 @@ inline found() {
 	printf("era %d is founded on log %d\n", t, best[t]);
 	write_entry(best[t], t);
 	for (u : 0 .. TOP) {
-#if SLOTS == 6 && !defined(PROMISE_FORGIVEN)
-		/* A handoff may have rebuilt the slot's disk since a copy promised. Now that the promise has counted, that disk
-		 * is superseded, and so not sound. Five slots need not assume so. In six, two such disks, two restored ones and
-		 * the slot that was left out would found this term again. */
-		slot[u].term = (HAS_PROMISED(u) -> MAX(slot[u].term, t) : slot[u].term);
-#endif
 		slot[u].promised = slot[u].promised & ~BIT(t);
 		for (v : 0 .. 1) { P(u, v).unsound = P(u, v).unsound && !WAITS(P(u, v)) }
 	}
-	best[t] = 0
+	best[t] = 0;
+	seats[t] = 0
 }
 
 /* The order to begin an era goes by address when its link is broken, so it may reach any promiser
@@ -292,7 +295,7 @@ inline install() {
 
 inline spot_doomed_calls() {
 	for (t : 2 .. TERMS) {
-		doomed = doomed || SLOTS_WITH(HAS_PROMISED) && (SLOTS_WITH(SILENT) || HOPELESS)
+		doomed = doomed || SLOTS_WITH(HAS_PROMISED) && (SLOTS_WITH(SILENT) || HOPELESS || LOG_HAS_GROWN)
 	}
 }
 

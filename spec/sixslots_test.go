@@ -24,9 +24,9 @@ var mutantsOfSix = []mutant{
 	{"three of six slots seat", check{"rollcall", "SLOTS=6 SEAT=3"}, "no_stale_handoff"},
 	{"a fourth slot is merely awaited", check{"rollcall", "SLOTS=6 SEAT=3 ELECT=3 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"a roll call of four of six slots", check{"rollcall", "SLOTS=6 ROLL=4 LOSS_ONLY"}, "no_saved_write_is_lost"},
+	{"a roll call of six outlasts handoffs", check{"rollcall", "SLOTS=6 LOGS_MAY_GROW"}, "one_author_a_term"},
 	{"a sixth slot counts before it is seated", check{"widen", "TERMS=3 SIXTH_COUNTS_AT_ONCE"}, "no_saved_write_is_lost"},
 
-	// Not broken rules: these show that the assumptions are needed.
-	{"a disk that a founding has superseded is sound", check{"rollcall", "SLOTS=6 PROMISE_FORGIVEN"}, "one_author_a_term"},
+	// Not a broken rule: this shows that the assumption is needed.
 	{"three unsound slots and one left out", check{"rollcall", "SLOTS=6 UNSOUND=3 LOSS_ONLY"}, "no_saved_write_is_lost"},
 }

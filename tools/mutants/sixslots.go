@@ -21,6 +21,9 @@ var sixSlotMutants = []mutant{
 	{"six slots: one that is left out is accounted for", "TestASlotThatIsLeftOutCountsAsUnaccountedFor", []edit{
 		{verdictOfSix, "slices.Concat(slots, v.leftOut())", "slots"},
 	}},
+	{"six slots: a roll call outlasts handoffs", "TestARollCallOfSixDoesNotOutlastHandoffs", []edit{
+		{"protocol/voter/rollcall.go", "rc.order != nil || witness.Is(rc.cfg.Group)", "rc.order != nil || witness.Is(0)"},
+	}},
 	{"six slots: the last is not waited for", "TestARollCallWaitsAMomentForTheSixthSlot", []edit{
 		{verdictOfSix, "		v.awaitSixth(policy)\n", ""},
 	}},
