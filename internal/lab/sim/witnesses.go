@@ -28,6 +28,8 @@ type Witness struct {
 	HidesReceipts bool
 
 	receiptAt map[*Process]time.Duration // the last that each was given
+
+	destroyedEra uint64 // the last whose disks were destroyed
 }
 
 // witnessing is a world's part in the dealings between a data group and its witnesses.
@@ -98,6 +100,7 @@ func (x *Witness) LoseRecords() {
 func (x *Witness) destroy() {
 	x.ward.note(x.processes[0], "witness: loses its records")
 	x.forgets, x.referee.excused, x.referee.promises = true, true, nil
+	x.destroyedEra = x.Roster().Era
 	for _, p := range x.Processes() {
 		p.RestartOn(x.NewDirectory())
 	}
