@@ -47,6 +47,34 @@ The first build always used four. These are single runs of 7 s on an idle machin
 So threads buy latency with CPU, mostly because quicker turns mean more packets, and on a full machine the wake-ups of idle ones cost more than they save.
 `tuning/spread` therefore takes the first at half a core of work, and one more for each 0.8. A porter that has read its clients naps for half the time until the next round, and at least 400 µs.
 
+## With that rule
+Single runs of 6 s, in the same way, with the client and the rounds of an hour later. No target was met.
+
+| row | target p99 | as built | variants |
+|---|--:|---|---|
+| `crowd` | 8 | 13.6/26; 32 | a thread for each 0.5 cores: 11.3/17; 30. Naps of 150 µs: 11.3/19; 31. The first run had slower syncs, 1.4 ms against 0.9, so neither was taken for a gain |
+| `peak` at 400,000 | 15 | 390,000 answered, 2.5% fail; 11 | with no helpers for the followers' links the same, and the loop 84% busy in place of 60% |
+| `half --values json --clients 200` | 15 | 18/39; 32, with a core stolen | a thread for each 0.5 cores: 20/66; 32 |
+| `four` | 10 | 9.2/16; 95 | none: 9.4/31; 82. The first thread at a quarter of a core: 8.3/15; 88 |
+| `carrier --sessions 20000` | 15 | **2,023/3,228**; 20, with 2.8 cores stolen | none: 156/471; 18, with 1.2 stolen |
+
+The carrier fills the machine while its loops are little over half busy, so a porter's 2 µs only lengthen every queue. The first porter therefore now also needs a loop that is busier than the machine. That rule itself has not been timed.
+
+**What separates the rows from their targets** is mostly no longer the loop. In `crowd` a call spent 7.8 ms in the leader: 0.4 on its way to the loop, 0.8 until its round, **3.0 until the commit, 3.1 more until the receipt,** and 0.4 on its way back.
+In `peak` those two waits are 5.1 and 4.1 ms, so about 4,600 calls are in flight. That is near what one user may have, and the leader sheds. In `four` each call is two packets, which threads cannot make cheaper.
+
+## In an overload
+These are single runs too. The storm is [the evidence's](../docs/evidence/README.md#a-signalling-storm), for 6 s.
+
+| | answers a second | emergency write p99 in the first second, ms | in the others |
+|---|--:|--:|---|
+| no porters | 23,100 | 172 | 33 to 45 |
+| as built | 25,900 | 156 | 35 to 47 |
+| an `allowedQueue` of 3 ms in place of 10 | 10,100 | 172 | 13 to 17 |
+
+The shorter queue costs three fifths of the answers, and leaves the first second as it is, so it was not kept.
+After 2 s at 400,000 a second from 200 clients, the next 4 s at 50,000 had a p99 of 2.3 s. So that overload still outlasts its cause, and we did not find out where those calls waited.
+
 ## Options that were not built
 | option | why not |
 |---|---|

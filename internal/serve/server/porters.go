@@ -32,7 +32,7 @@ func (s *server) reviewPorters(now time.Duration) {
 	for _, l := range p.loops {
 		worked += l.Worked()
 	}
-	wanted := p.judge.Review(now, worked, loop.CPUTime(), s.voter.Leads())
+	wanted := p.judge.Review(now, worked, loop.CPUTime(), s.load.Machine, s.voter.Leads())
 	if isRestless() {
 		wanted = [...]int{0, 1, 2, 1}[now/restlessEvery%4]
 	}

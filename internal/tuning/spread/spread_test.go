@@ -30,10 +30,16 @@ func TestThreadsFollowTheWork(t *testing.T) {
 		got := 0
 		for end := now + c.length; now < end; {
 			now, worked, cpu = now+window, worked+time.Duration(c.work*float64(window)), cpu+time.Duration(c.cpu*float64(window))
-			got = j.Review(now, worked, cpu, !c.follows)
+			got = j.Review(now, worked, cpu, 0.4, !c.follows)
 		}
 		if got != c.want {
 			t.Errorf("%s has %d threads, want %d", c.what, got, c.want)
 		}
+	}
+}
+
+func TestOnACrowdedMachineOnlyANearlyFullLoopGetsThreads(t *testing.T) {
+	if half, full := threadsFor(0.6, 1), threadsFor(0.95, 1); half != 0 || full == 0 {
+		t.Errorf("a loop that is half busy has %d threads, and a full one %d", half, full)
 	}
 }
