@@ -93,6 +93,10 @@ func (s *Service) move(c *Conn, to *Service) {
 	_, refused := s.refused[c]
 	if c.wait.paused {
 		a.waiting = slices.DeleteFunc(a.waiting, func(other *Conn) bool { return other == c })
+		// Until both threads have counted again, its input would count twice or not at all, and so seem to grow.
+		unread := int64(c.wire.Unread())
+		s.unread.Add(-unread)
+		to.unread.Add(unread)
 	}
 	s.forget(c)
 	s.visit().stats.Moves++
