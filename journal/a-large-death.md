@@ -11,7 +11,7 @@ Linux closes a dead process's files only after it has freed its memory. A killed
 | huge pages for the store, which came for other reasons | gaps of 91 and 160 ms with a million sessions. The heap and the rest are still small pages |
 | a watcher of a robust futex, which tells the peers | not built. It needs links of its own to every peer, and helps no client |
 | threads with file tables of their own, each holding a spare socket | not built, for the same reasons |
-| **a process made with `CLONE_VM` alone** | every socket closes at once, and so do the listeners, which a restart needs. Gaps were 31 and 44 ms with 400,000 sessions, on crowded cores |
+| **a process made with `CLONE_VM` alone** | every socket closes at once, and so do the listeners, which a restart needs. Gaps were 31 and 44 ms with 400,000 sessions, on crowded cores, and 64 and 31 with a million, on 32 cores of which 1.7 were stolen |
 
 The last user of an address space frees it. The second process holds only a pipe, whose other end closes with the voter's files. It runs about twenty instructions of assembly, since it has no stack of its own.
 

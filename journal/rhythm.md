@@ -27,6 +27,17 @@ These are single runs on an idle 32-core virtual machine, with TLS, as the promp
 | four groups, 425,000, which overloaded the clients | 39 | 22 |
 | forty groups, 85,000, on two thirds of the cores | 143 | 38, and 93 as a drain began |
 
+## The gaps
+Each row is one run of two freezes, on the same kind of machine. **The aim of 80 ms is not met reliably.** Ten calm minutes were not run: the longest calm runs took 35 s, and held no election.
+
+| load | gaps, ms | of which after the election | cores stolen |
+|---|---|---|--:|
+| one group, 20,000 a second, an earlier build | 93, 113 | 38, 39 | 0 |
+| ten groups, 170,000 | 92, 80 | 32, 22 | 2.1 |
+| one group, 20,000, and two values of 256 KiB a second | 127, 157 | 79 in one | 2.4 |
+
+Suspicion and the election take 55 to 78 ms. What follows is the clients' turn to the new leader, and its first rounds, which hold all that was resent. A small first round was not tried.
+
 ## On a crowded machine
 Two fleets of three groups ran side by side on three shared cores, with bursts of 24 busy processes. One had this wait, and the other the constant. They held 54 and 57 elections in 150 s on tmpfs, and 45 and 40 in 200 s on a disk that stalled for seconds.
 So it adds none where machines are very crowded. One that is mostly quiet, with rare stalls of 54 to 140 ms, was tried only in the simulator.
