@@ -235,12 +235,11 @@ func (g *Group) CountSlots(test func(Process) bool) (n int) {
 
 func (g *Group) HasSlotDown() bool { return g.CountSlots(Process.Runs) < len(g.Slots) }
 
-// LacksFiveSlots is HasSlotDown for a roll call, which a witness of six can hold without one, unless it is being widened.
+// LacksFiveSlots is HasSlotDown for a roll call, which a witness of six can hold without one, if the other five count.
+// Only its voters know that: one may be on superseded storage, or be a sixth that has yet to be seated.
 func (g *Group) LacksFiveSlots() bool {
-	if g.Roster.Widening {
-		return slices.ContainsFunc(g.Slots[:roster.SixthSlot], func(p Process) bool { return !p.Runs() })
-	}
-	return g.CountSlots(Process.Runs) < roster.RollCallSlots
+	awaitsASlot := func(p Process) bool { return slices.Contains(p.Status.Doubts, evidence.SlotDown) }
+	return g.CountSlots(Process.Runs) < roster.RollCallSlots || g.HasSlotDown() && slices.ContainsFunc(g.Running(), awaitsASlot)
 }
 
 // Leader returns the process that says that it leads, in the latest term, or nil.

@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/witness"
 )
@@ -120,6 +121,24 @@ func TestAFleetThatHasAcceptedSharingIsNotToldToAcceptIt(t *testing.T) {
 func TestAWitnessThatLacksAHostIsNotSentToARecoveryThatWouldBeRefused(t *testing.T) {
 	got := latchedSharingWitness(t, func(a *admin.Answer) { admintest.Fail(a, syscall.ECONNREFUSED) })
 	if !strings.Contains(got.Command, "site lose") || !strings.Contains(got.Command, fleet.HostOf(admintest.Homes[4])) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+// After a power cut no process has a roster to show, so only their doubts say that the sixth does not count yet.
+func TestAWitnessThatIsHalfWidenedSaysThatItAwaitsADarkSlot(t *testing.T) {
+	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 1})
+	require.NoError(t, err)
+	answers := append(admintest.Healthy(), admintest.Healthy()[0])
+	sixth := &answers[5]
+	sixth.Addr, sixth.Status.Slot, sixth.Status.Self = "db5:7000", 5, roster.Process{Slot: 5, Addr: "db5:7000"}
+	for _, a := range answers {
+		a.Status.State, a.Status.Role, a.Status.Roster = voter.RecoveryRequired, voter.NoRole, nil
+		a.Status.Doubts = []evidence.DoubtKind{evidence.SlotDown}
+	}
+	admintest.Fail(&answers[3], syscall.ECONNREFUSED)
+	got := witnessProblem(admin.NewClient(f), admin.GroupFromAnswers(witness.Group(0), admintest.Homes, answers))
+	if !strings.Contains(got.Advice, "start the missing voters") {
 		t.Errorf("got %+v", got)
 	}
 }
