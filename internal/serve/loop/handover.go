@@ -22,11 +22,13 @@ func (l *Loop) Release(c *Conn) bool {
 	l.spareTLS -= c.tlsBuffers.part
 	c.spare, c.spareLoan, c.spareEncrypted, c.spareInput, c.tlsBuffers.part = 0, 0, 0, 0, 0
 	c.loop, c.dirty = nil, false
+	l.released.Store(c, nil)
 	return true
 }
 
 // Receive goes on with a connection that another loop has released, and with its handler.
 func (l *Loop) Receive(c *Conn) {
+	l.released.Delete(c)
 	c.loop, l.conns[int32(c.fd)] = l, c
 	if err := l.poller.watch(unix.EPOLL_CTL_ADD, c.fd, c.watched, bool(c.urgency)); err != nil {
 		c.finish(err)
@@ -41,4 +43,12 @@ func (c *Conn) later(f func()) {
 		c.callsDue--
 		f()
 	})
+}
+
+// CloseReleased closes the connections that no loop has received. This loop and all its siblings must have stopped.
+func (l *Loop) CloseReleased() {
+	for c := range l.released.Range {
+		c.(*Conn).socket.outlet.close()
+	}
+	l.released.Clear()
 }

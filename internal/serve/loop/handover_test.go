@@ -74,3 +74,17 @@ func TestCloseEndsTLSWithItsAlert(t *testing.T) {
 		t.Errorf("the connection ended after %d bytes, error %v", len(raw), err)
 	}
 }
+
+func TestAConnectionBetweenLoopsThatHaveStoppedIsClosed(t *testing.T) {
+	l := start(t)
+	client, e := connectEither(t, l, false)
+	for released := false; !released; {
+		on(l, func() { released = l.Release(e.conn) })
+	}
+	l.Post(l.Stop)
+	<-l.Done()
+	l.CloseReleased()
+	if _, err := client.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("its client read %v", err)
+	}
+}

@@ -86,11 +86,14 @@ func (p *porters) turn(l *loop.Loop, service *frontend.Service) loop.Sleep {
 	return loop.Sleep{Until: min(wake, now+spread.Nap(now, time.Duration(p.pacedUntil.Load()))), UrgentOnly: true}
 }
 
-func (p *porters) stop() {
+// stopPorters follows the end of the voter's loop.
+func (s *server) stopPorters() {
+	p := &s.porters
 	for _, l := range p.loops {
 		l.Post(l.Stop)
 	}
 	p.running.Wait()
+	s.loop.CloseReleased()
 }
 
 // clientLoop implements [frontend.Loop].

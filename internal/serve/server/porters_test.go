@@ -92,7 +92,7 @@ func TestPortersStopThoughEachStillHasAConnection(t *testing.T) {
 	}
 	home.Post(home.Stop)
 	<-home.Done()
-	s.porters.stop()
+	s.stopPorters()
 	for _, c := range clients {
 		if _, err := c.replies.ReadByte(); err == nil {
 			t.Error("a connection is still open")
