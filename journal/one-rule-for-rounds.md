@@ -81,3 +81,21 @@ It gains a quarter over a witness that waits, but 12 to 16% over one that does n
 
 `spec/witness.pml` already lets a note have any committed entry of its term as its base, with that entry's list. A repeated base is one of those, so long as the list and the holdings are unchanged. It is repeated for at most a second.
 A read in a round that writes still waits for the syncs. Extra rounds of reads cost half as much CPU again in four groups, and made `ten`'s writes slower.
+
+## Against the targets
+
+6e0d66b7 and edbca18c ran in turn, three times, for 4 s with 3,000 sessions a group. The later build has other changes too, such as six-slot witnesses and compression. No call failed.
+Brackets give the cores that the host stole, where that was one or more. **Those runs say little, and they include all of `forty` and all of edbca18c's `ten` and `zones`.** On a calm host edbca18c [had](runs/baseline-edbca18c.md) 6.3/10.8 at 260 µs in `ten`, and 13.2/20 in `zones`.
+
+| row | edbca18c | now | µs, before and now | target |
+|---|---|---|---|---|
+| `ten` | 9.6/20 (1.0), 13.2/36 (3.9), 9.9/18 (1.8) | 6.4/11.3, 6.4/11.6, 5.4/9.9 | 264 to 325; 348 to 397 | 3.5/7 at no more CPU: **missed** |
+| its creates, p99 | 36, 67, 30 | 18.8, 20.6, 16.3 | | 13: **missed** |
+| `idle` | 4.0/7.8, 5.2/10.9, 2.9/5.4 | 3.4/6.3, 2.9/5.8, 3.3/6.8 | 767 to 904; 699 to 801 | 1.6/3 at half the CPU: **missed** |
+| `zones` | 18/53 (3.5), 24/43 (6.6), 22/80 (5.8) | 23/45 (9.6), 8.7/14.4, 12.7/22 (3.1) | | within 2.5 of 6.2, its median with no delay: just met, in the one calm run |
+| `forty` | 45/111 (2.9), 41/199 (5.3), 102/270 (7.9) | 196/598 (8.0), 39/115 (6.4), 33/79 (5.3) | 184 to 197; 176 to 207 | p99 under 15: **missed,** and the best calm window above had 29 |
+
+So `ten` has gained less than a millisecond on a calm edbca18c, for a third to a half more CPU. A fixed interval of 4 ms took 286 µs in the second sitting. **Aligned rounds with `SCHED_BATCH` and six slots were never timed,** and may be cheaper at the same latency.
+The witness's three changes were timed together only on the crowded cores.
+
+What remains is in the receipt, which is still about twice a commit: two more hops, and a wait for the slowest of four syncs. Each sync is also three requests to this disk. Leaving the inode out took 0.8 ms off `ten` in the first sitting, but is not durable on every file system.
