@@ -90,6 +90,17 @@ With all of this `carrier` took at most 48 GB in its first run, of 70 s. Loading
 Both of a restart's cores now work: one reads, expands and checks, while the other applies. A voter that is being rebuilt writes its first snapshot without Huffman codes, since the group waits for that.
 A log of the same length now holds five times the writes. With a million sessions a restart replays up to 2.2 million, where it replayed 0.9. That is the price of snapshots that are a third as frequent.
 
+One run of `measure large restart rebuild restart` had a million JSON sessions, which are 1,254 MiB, and 16,000 writes a second, on an idle 32-core machine.
+
+| | took | the aim |
+|---|---|---|
+| a restart, after 50 s of load | 7.5 s | 4 |
+| a restart, just after a rebuild | 4.2 s | 4 |
+| a rebuild | 17.8 s, with no voter above 1.35 times the data in memory | 10, and 1.5 times |
+
+**So both times miss,** and these two changes were not timed alone. A restart reads its files twice, since it checks those that it keeps. A rebuild receives the whole snapshot, at a limited rate, before it begins to write it.
+Writing the chunks as they arrive is the next thing to try.
+
 ## What is left
 
 - A create, and a write to one of the few hottest keys, are not diffed. They are a fifth of the writes, and half of the bytes.
