@@ -47,3 +47,5 @@ The leader's foresight does: a take marks the pool's key as written. No failure 
 ## Not reached
 
 The loader's handling of a snapshot taken in mid-move, the splicing of tails, and the chores' determinism were taken from the existing tests and not read again. Leaks by timing were not studied.
+
+The void entry after a held log time has since been mended: a `Compressor` goes by the greatest log time that it has been shown (`TestNoDiffRestsOnASessionThatAnEntryInFlightWillExpire`).

@@ -28,7 +28,9 @@ type Compressor struct {
 	// Only the low bits are kept, so an old round may pass for a recent one, which loses one diff.
 	written [1 << 14]uint16
 	barrier uint64
-	effort  effort
+	// latest is the greatest log time so far. A leader that holds its log time may give a later entry less.
+	latest time.Duration
+	effort effort
 
 	encoder             compress.Encoder
 	outline, diff, text []byte
@@ -50,6 +52,7 @@ type Bases []byte
 
 // Compress returns an entry's writes in a shorter form, which is valid until the next call, or nil if they should stay as they are.
 func (c *Compressor) Compress(s *Store, writes []byte, p *Proposal) ([]byte, Bases) {
+	c.latest = max(c.latest, p.LogTime)
 	if len(writes) == 0 {
 		return nil, nil
 	}
@@ -135,7 +138,7 @@ func (c *Compressor) makeDiff(s *Store, op *Op, p *Proposal, mayDiff bool) (vers
 		return 0, false
 	}
 	e := lookUp(&s.sessions, op.Key)
-	if !e.found || e.expired(max(p.LogTime, s.now)) || e.labels.expireByDate() {
+	if !e.found || e.expired(max(c.latest, s.now)) || e.labels.expireByDate() {
 		return 0, false
 	}
 	limit := len(op.Value) / 2

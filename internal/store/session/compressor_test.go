@@ -226,3 +226,16 @@ func TestAGuessAtAnotherUsersDataDoesNotChangeAnyLength(t *testing.T) {
 		}
 	}
 }
+
+func TestNoDiffRestsOnASessionThatAnEntryInFlightWillExpire(t *testing.T) {
+	value := randomBytes(1, 500)
+	brief := setOp("a", value)
+	brief.TTL = time.Second
+	s, c := compressibleStore(brief), new(Compressor)
+	c.Compress(s, nil, &Proposal{Round: 1, Settled: true, LogTime: 2 * time.Second})
+	_, bases := c.Compress(s, encodeOps(setOp("a", append(value, 'x'))), &Proposal{Round: 2, Settled: true})
+	s.Advance(2 * time.Second)
+	if !s.HasBases(bases) {
+		t.Error("the second entry is void")
+	}
+}
