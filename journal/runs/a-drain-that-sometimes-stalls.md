@@ -30,3 +30,5 @@ The voters stop at 10 s. No answer was wrong.
 - Not tried: the rule for rounds, the client's spacing, compression, and quick suspicion in a bad run.
 
 Next, discard a first run, alternate the releases ten times, and keep the stalled rounds' lines and the disk's latency.
+
+The switches and the script are in [a patch](../patches/switches-for-a-drain.diff), against df3787ae.
