@@ -17,6 +17,10 @@ The machine's first run, which tends to be its slowest, was edbca18c's. Its edbc
 | | now | 14.8, 12.3, 12.4 | 24.1, 18.7, 19.1 | | 0 | 31, 29, 29 | 0.0 |
 | `half`, JSON, 200 clients | edbca18c | 46, 34, 39 | 4,145, 73, 79 | | 22k, 0, 0 | 27, 28, 27 | 0.5 at most |
 | | now | 21.1, 16.9, 15.9 | 49, 36, 35 | | 0 | 33, 34, 34 | 0.6 at most |
+| `carrier --sessions 50000 --duration 10s`, on a second machine | edbca18c | 5,014 | 5,308 to 5,341 | 5,505 | 4.6M, 5.2M, 4.4M | 43, 36, 30 | 0.2 at most |
+| | now | 258, 162, 979 | 1,991, 1,188, 3,965 | 2,023, 1,229, 3,965 | 0 | 20, 20, 19 | 0.1, 0.0, 3.3 |
+
+**The whole `carrier`,** with nine million sessions, ran once for 30 s. It answered 836,000 of the 850,000 commands a second, but at a median of 3 s, and 370,000 calls failed. The servers took 21 µs and the client 10, which is 26 of the 32 cores, and the host stole 0.3. edbca18c fills the disk on that row.
 
 ## The next bottlenecks
 
