@@ -61,7 +61,8 @@ Every answer waits for a receipt, and a relayed read needs a leader with the cre
 
 | change | why the invariant holds | test, seen to fail before |
 |---|---|---|
-| `user add`, any `rotate ... begin`, an edited password | the credential and the guard are in one file | |
+| `user add`, any `rotate ... begin` | the credential is drawn at random, and it and the guard are in one file | |
+| an edited password | **did not hold:** it may have been dropped before the parting, which no file remembers. It is now retired | `TestAPasswordThatIsGivenBackIsNotTakenForANewOne` |
 | `rotate ... finish` or `cancel`, `user remove` | they make no credential. The hosts stay in the file, so the next one is guarded | |
 | `migrate`, a parting, `witness_hosts` set afterwards | the guard grows, so all that a parent had is retired | `TestTheWitnessesHostsAreUnlistedOnlyWithConsent` |
 | `user retire` | it only begins the guard | `TestRetiringAgainExposesNoCredential` |
@@ -80,4 +81,14 @@ Every answer waits for a receipt, and a relayed read needs a leader with the cre
 
 **Cost.** Setting `witness_hosts` on a fleet whose witnesses were always apart asks for one rotation. A guarded fleet does without a witness that has three voters on unlisted hosts, as does a voter whose files are too old to list them.
 
-**What remains** is the limit: a witness's own hosts are restored, the fleet shares again, or an operator sets a password that it had dropped before the parting, which no file remembers.
+**What remains** is the limit: a witness's own hosts are restored, or the fleet shares again.
+
+## A password that is given back
+
+| option | result |
+|---|---|
+| remember every dropped password | earlier releases remembered none, and refuse a file that does |
+| refuse the edit in `apply` | voters that share a folder read the file with no command, and a leaked password could not be ended by an edit |
+| **in a guarded fleet, only a password that `rotate password begin` has drawn is new** | chosen. Any other is retired wherever it enters: a draft, a merge, `status` and a running voter |
+
+**Cost.** A guarded fleet cannot keep a password of the operator's choice: it works, but `status` fails until it is rotated.

@@ -47,6 +47,9 @@ var bundleMutants = []mutant{
 	{"snapshots: a merge trusts a side that had no guard", inFleet + "TestAMergeRetiresWhatWasMadeWithoutTheList", []edit{
 		{"config/fleet/oldsnapshots.go", "retires || len(had.Retired) == 0 || len(list.WitnessHosts) > 0 && !wasApart", "retires"},
 	}},
+	{"snapshots: a password that is given back passes for new", inFleet + "TestAPasswordThatIsGivenBackIsNotTakenForANewOne", []edit{
+		{"config/users/retired.go", "len(l.Retired) > 0 && !slices.Contains(l.Default, h)", "false"},
+	}},
 	{"snapshots: an emptied host passes the guard with its old key", inFleet + "TestAnEmptiedHostIsKeptForTheWitnessesOnlyWithANewKey", []edit{
 		{"config/fleet/oldsnapshots.go", "key != nil && key.Equal(have[host].Key)", "key == nil && key.Equal(have[host].Key) && false"},
 	}},

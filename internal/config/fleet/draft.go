@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/store/textfile"
 )
 
@@ -25,6 +26,8 @@ type draft struct {
 	bundled       bool
 	// published are the operator's edits that files include, and that so need not be kept beside them.
 	published bundle.Files
+	// generated are the default user's passwords that this change has drawn at random.
+	generated []users.Hash
 	// inPlaceOfAll has every file written, and not just those that have changed.
 	inPlaceOfAll bool
 	// merged has the files of each parent but the first, and own the items that were changed before those were merged.

@@ -68,7 +68,8 @@ func (c *Config) RetiresCredentialsIn(next *Config) bool {
 		len(next.votersByHost()) > 1 && next.NeedsPassword(HostOf(next.Addr(0, 0)))
 }
 
-// guardUsers brings the guard of the draft's users up to date, and retires the credentials of each parent that had less of one.
+// guardUsers brings the guard of the draft's users up to date, and retires the credentials of each parent that had less of one,
+// and any password that comes from an edit.
 func (d *draft) guardUsers() error {
 	next, err := d.config()
 	if err != nil {
@@ -76,6 +77,7 @@ func (d *draft) guardUsers() error {
 	}
 	list, listErr := users.Parse(d.files[usersPath])
 	list.WitnessHosts = next.hostsApart()
+	unedited := slices.Clone(d.generated)
 	for _, earlier := range append([]bundle.Files{d.before}, d.merged...) {
 		was, err := parseConfig(d.folder.Dir, earlier[configFile])
 		retires := err == nil && was.RetiresCredentialsIn(next) // a first bundle has nothing before it
@@ -98,6 +100,12 @@ func (d *draft) guardUsers() error {
 				list.RetireAllOf(&list)
 			}
 		}
+		unedited = append(unedited, had.Default...)
+	}
+	if len(list.Retired) > 0 {
+		passwords := list.Default
+		list.Default = unedited
+		list.SetDefault(passwords)
 		d.files[usersPath] = list.Text()
 	}
 	return nil

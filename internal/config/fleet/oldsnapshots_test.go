@@ -216,3 +216,34 @@ func TestAnEmptiedHostIsKeptForTheWitnessesOnlyWithANewKey(t *testing.T) {
 	}
 	ok(t, c.RevokeHost(t.Context(), "h0"), keep())
 }
+
+func TestAPasswordThatIsGivenBackIsNotTakenForANewOne(t *testing.T) {
+	rotate := func(c *Config) { ok(t, c.BeginPassword(t.Context()), c.FinishPassword(t.Context())) }
+	for name, publish := range map[string]func(c, parted *Config) error{
+		"no command": func(_, _ *Config) error { return nil },
+		"apply":      func(c, _ *Config) error { return apply(t, c, ApplyOptions{}) },
+		"a rotation": func(c, _ *Config) error { return c.FinishPassword(t.Context()) },
+		"a merge":    func(c, parted *Config) error { return apply(t, c, splitFrom(parted)) },
+	} {
+		c := onHosts(t)
+		dropped, parted := must(os.ReadFile(c.PasswordsPath())), c
+		rotate(c)
+		if name == "a merge" {
+			parted = copyOf(t, c)
+			ok(t, addUser(t, c, "watcher", "monitor"))
+			part(t, parted)
+		} else {
+			part(t, c)
+			rotate(c)
+		}
+		voter := must(c.Credentials(0, 4))
+		ok(t, os.WriteFile(c.PasswordsPath(), dropped, 0o600), publish(c, parted))
+		if due := rotationsDue(c); due != 1 || voter.Users().List().HasSuccessors() {
+			t.Errorf("[stale-read] after %s it passes for new, with %d rotations due", name, due)
+		}
+		rotate(c)
+		if due := rotationsDue(c); due != 0 {
+			t.Errorf("[stalled] after %s and a rotation, %d more are due", name, due)
+		}
+	}
+}

@@ -187,30 +187,31 @@ func (d *draft) trustOnly(authorities ...*tls.Certificate) {
 // BeginPassword adds a new password after the current one, which stays the
 // first, since only it is known to be accepted everywhere.
 func (c *Config) BeginPassword(ctx context.Context) error {
-	next := password.New()
-	return c.changePasswords(ctx, "rotate password begin", func(passwords []string) []string {
+	return c.changePasswords(ctx, "rotate password begin", func(d *draft, passwords []string) []string {
 		if len(passwords) > 1 {
 			return passwords
 		}
+		next := password.New()
+		d.generated = hashesOf(next)
 		return append(passwords, next)
 	})
 }
 
 // FinishPassword drops all passwords but the newest.
 func (c *Config) FinishPassword(ctx context.Context) error {
-	return c.changePasswords(ctx, "rotate password finish", func(passwords []string) []string {
+	return c.changePasswords(ctx, "rotate password finish", func(_ *draft, passwords []string) []string {
 		return passwords[len(passwords)-1:]
 	})
 }
 
-func (c *Config) changePasswords(ctx context.Context, note string, change func([]string) []string) error {
+func (c *Config) changePasswords(ctx context.Context, note string, change func(*draft, []string) []string) error {
 	return c.amend(ctx, note, func(d *draft) error {
 		list, listErr := users.Parse(d.files[usersPath])
 		passwords, err := readParsed(c.PasswordsPath(), parsePasswords)
 		if err := errors.Join(err, listErr); err != nil {
 			return err
 		}
-		return d.setPasswords(list, change(passwords))
+		return d.setPasswords(list, change(d, passwords))
 	})
 }
 

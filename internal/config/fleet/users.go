@@ -30,7 +30,7 @@ func (c *Config) Users() (users.List, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return list, listErr
 	}
-	list.Default = hashesOf(passwords...)
+	list.SetDefault(hashesOf(passwords...))
 	return list, err
 }
 
@@ -103,9 +103,9 @@ func (cr *Credentials) Users() *users.Table {
 	list, inUse := f.list.get(), f.table.List()
 	switch err := f.passwords.refresh(); {
 	case err == nil:
-		list.Default = hashesOf(f.passwords.value...)
+		list.SetDefault(hashesOf(f.passwords.value...))
 	case !errors.Is(err, fs.ErrNotExist) || f.list.version == 0:
-		list.Default = inUse.Default
+		list.SetDefault(inUse.Default)
 	}
 	operators := cr.OperatorsNow()
 	rekeyed := !f.layout.GroupKey.Equal(cr.GroupKey()) || !slices.Equal(f.layout.HintKey, cr.HintKey()) ||

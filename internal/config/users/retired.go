@@ -27,6 +27,18 @@ func (l *List) BeginRetiring() {
 	}
 }
 
+// SetDefault gives the default user passwords that an operator may have chosen. No file remembers the passwords that were dropped
+// before the first were retired, and old snapshots know those. So from then on, any that the list does not have yet is retired too.
+func (l *List) SetDefault(hashes []Hash) {
+	l.Retired = slices.Clip(l.Retired) // which other copies of the list share
+	for _, h := range hashes {
+		if len(l.Retired) > 0 && !slices.Contains(l.Default, h) {
+			l.Retire(h)
+		}
+	}
+	l.Default = hashes
+}
+
 func (l *List) isRetired(h Hash) bool { return slices.Contains(l.Retired, h) }
 
 // HasSuccessors reports whether some credentials have been retired, and one that reaches keys has been made since.
