@@ -156,11 +156,11 @@ func (v *reserving) send(c *conn, ctx context.Context, cmd *command, _ [][]byte)
 func lookUpIn(prefix string) sender {
 	return func(c *conn, ctx context.Context, _ *command, words [][]byte) ([]byte, error) {
 		read := func() ([]byte, error) { return c.server.cfg.Client.Raw().Lookup(ctx, string(words[1])) }
-		hadOrphans := c.server.orphans[anyHashSlot].Load() != nil
+		hadOrphans := c.server.hasOrphans()
 		reply, err := c.sendRead(ctx, read)
 		if err == nil && hadOrphans { // only now is it known which of them this read had to wait for
 			hashSlot := keyspace.HashSlot(keyOf(reply))
-			c.server.orphans.await(ctx, hashSlot, hashSlot+1)
+			c.awaitOrphansIn(ctx, hashSlot, hashSlot+1)
 			reply, err = c.sendRead(ctx, read)
 		}
 		if errors.Is(err, client.ErrNotFound) || err == nil && !bytes.HasPrefix(keyOf(reply), []byte(prefix)) {

@@ -69,7 +69,7 @@ func (c *conn) query(pattern []byte, options ...[]byte) query {
 // awaitOrphans waits for those that a query could see, and no others: theirs may be a group that is down.
 func (c *conn) awaitOrphans(q query) {
 	if q.anchor == "" {
-		c.server.orphans.await(c.stretch.ctx, 0, keyspace.HashSlots)
+		c.awaitOrphansIn(c.stretch.ctx, 0, keyspace.HashSlots)
 	} else {
 		c.awaitTurnOf([]byte(q.anchor))
 	}
@@ -86,7 +86,7 @@ func (c *conn) awaitTurnOf(key []byte) {
 		c.endListing = func() { keep(); done() }
 		c.jobs.awaitAll(c.stretch.ctx)
 	}
-	c.server.orphans.await(c.stretch.ctx, hashSlot, hashSlot+1)
+	c.awaitOrphansIn(c.stretch.ctx, hashSlot, hashSlot+1)
 }
 
 // escape returns the pattern that matches only a text.
