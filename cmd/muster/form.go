@@ -36,7 +36,7 @@ func (c *formCmd) Run(ctx context.Context, f *fleet.Config) error {
 	client := admin.NewClient(f)
 	form := recovery.FormIfRecent
 	if c.New {
-		form = recovery.FormIfPlaced
+		form = recovery.Form
 	}
 	var losses lossWatch
 	err = form(ctx, client, func(r *health.Report) error {

@@ -88,7 +88,7 @@ func TestLoosePodsAreNotFormedAndAFleetOfOneZoneStaysThere(t *testing.T) {
 		s.run("lab image muster:v1 %s/v1/muster", builds)
 		s.run("kubectl cordon n3 n6 n9") // which leaves two zones
 		out, _ := s.try("%s", s.steps(onTheHostsNetwork, "IMAGE", "localhost/muster:v1 --zones prefer", "--groups 3", "--groups 1"))
-		s.want(out, "has not been formed, since its pods may have a majority in one zone")
+		s.want(out, "may have a majority in one zone")
 
 		s.run(`kubectl uncordon n3 n6 n9
 			kubectl label node --overwrite n1 n2 topology.kubernetes.io/zone=z0

@@ -11,7 +11,8 @@ It said so too of three in one zone of three, even where the pods knew their zon
 - The default manifests set `MUSTER_SPREAD` beside their spread constraint, and a voter reports it. A stand-in has neither.
 - `--only-zone NAME` pins every voter to one zone, and `--only-zone none` to nodes with no label. Such a fleet cannot drift into a second zone, and `status` makes no claim of it.
 - `status` fails any other group unless its pods' zones show that it is safe. With a pod down, or a stand-in, it gives no verdict.
-- `form` refuses such a group, so no new fleet begins that way.
+- No command forms such a group, migrates it, or gives it hash slots or a backup (`admin.CheckPlaced`). At first only `form` refused, through a check that its callers passed in, so `resize`, `migrate`, `move` and `restore` still put sessions there.
+  The check is now in the one function that forms a group or a witness, and in each of those plans, so they refuse before they change anything. `recover` does not refuse, since it ends an outage and places nothing.
 
 | option | why not |
 |---|---|
@@ -23,6 +24,6 @@ It said so too of three in one zone of three, even where the pods knew their zon
 
 **Cost.** A fleet that used `--zones prefer` must change that flag, or `status --wait` fails. So it does for any fleet on Kubernetes until its pods have the new manifests. Requests cost the same.
 
-**What is left.** A fleet that keeps the flag in two zones can still lose writes with one, and `status` fails for as long. `resize` and `migrate` do not refuse it. Whoever removes the constraint by hand must remove the variable too, as the manifests say.
+**What is left.** A fleet that keeps the flag in two zones can still lose writes with one, and `status` fails for as long. Whoever removes the constraint by hand must remove the variable too, as the manifests say.
 
-**Tests.** `TestUnpinnedPodsPassPlacementOnlyWithProof`, `TestOnlyAPodThatMustSpreadSaysThatItIsSpread`, `TestAFleetOfOneZoneCannotLeaveIt`, and on a cluster `TestLoosePodsAreNotFormedAndAFleetOfOneZoneStaysThere`.
+**Tests.** `TestNoCommandPutsSessionsOnLoosePods`, `TestUnpinnedPodsPassPlacementOnlyWithProof`, `TestOnlyAPodThatMustSpreadSaysThatItIsSpread`, `TestAFleetOfOneZoneCannotLeaveIt`, and on a cluster `TestLoosePodsAreNotFormedAndAFleetOfOneZoneStaysThere`.

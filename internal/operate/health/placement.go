@@ -42,7 +42,7 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 		isSure = false
 	} else if in.Config.HasUnpinnedPods() {
 		var err error
-		isSure, err = judgePods(in.everyGroup(), len(zones))
+		isSure, err = admin.JudgePods(in.everyGroup(), len(zones))
 		if err != nil {
 			problems = []admin.Problem{{Group: admin.WholeFleet, Health: admin.Degraded, What: err.Error()}}
 		}
@@ -107,7 +107,7 @@ func crowding(g *admin.Group, kind string, domainOf func(admin.Process) string) 
 // Crowding returns the problems of one group's placement.
 func Crowding(ctx context.Context, c *admin.Client, group int) []admin.Problem {
 	g := c.Look(ctx, group)[0]
-	locate(c, g.Slots)
+	c.Locate(g.Slots)
 	_, problems := (&inspection{Client: c, Report: &Report{Groups: []*admin.Group{g}}}).placement()
 	return problems
 }

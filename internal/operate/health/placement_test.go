@@ -30,7 +30,7 @@ func TestUnpinnedPodsPassPlacementOnlyWithProof(t *testing.T) {
 			g.Slots[slot].Condition, g.Slots[slot].Status = admin.Down, nil
 		}
 		result, problems := (&inspection{Client: c, Report: &Report{Groups: []*admin.Group{g}}}).placement()
-		if fails := want == Failed; result != want || strings.Contains(fmt.Sprint(problems), "pod_zones") != fails || HasLoosePods(c, g) != fails {
+		if fails := want == Failed; result != want || strings.Contains(fmt.Sprint(problems), "pod_zones") != fails || (c.CheckPlaced(g) != nil) != fails {
 			t.Errorf("pods %s gave %v and %v, want %v", pods, result, problems, want)
 		}
 	}

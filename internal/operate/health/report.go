@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/owners"
 )
@@ -83,8 +82,8 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, census *own
 		if g.Health == admin.Unformed && (formed[g.Number] || g.HasServed()) {
 			g.Health = admin.Emptied
 		}
-		locate(c, g.Slots)
-		locate(c, g.Others)
+		c.Locate(g.Slots)
+		c.Locate(g.Others)
 	}
 	groups, witnesses := admin.SplitWitnesses(groups)
 	r := &Report{Fleet: c.Config.Name, At: at, Totals: Total(groups), Groups: groups, Upgrade: unfinishedUpgrade(c, slices.Concat(groups, witnesses))}
@@ -117,15 +116,6 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, census *own
 		return cmp.Or(a.Health.Severity()-b.Health.Severity(), a.Group-b.Group)
 	})
 	return r, nil
-}
-
-// locate fills in the machine and the zone of processes that did not name them.
-func locate(c *admin.Client, processes []admin.Process) {
-	for i := range processes {
-		p := &processes[i]
-		p.Machine = cmp.Or(p.Machine, fleet.HostOf(p.Addr))
-		p.Zone = cmp.Or(p.Zone, c.Config.ZoneOf(p.Machine))
-	}
 }
 
 func Total(groups []*admin.Group) Totals {

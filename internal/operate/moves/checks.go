@@ -26,7 +26,7 @@ const (
 func CheckMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool) (bytes int64, err error) {
 	for wait := admin.NewWait(admin.CheckPatience); ; {
 		bytes, err = checkMoves(ctx, c, p, toBeStarted)
-		if err == nil || errors.Is(err, ErrNoRoom) || errors.Is(err, admin.ErrNotUpgraded) ||
+		if _, final := errors.AsType[admin.PermanentError](err); err == nil || final || errors.Is(err, ErrNoRoom) || errors.Is(err, admin.ErrNotUpgraded) ||
 			c.Config.LockIsWanted() || // perhaps by the recover that would mend this
 			!wait.Again(ctx, err) {
 			return bytes, cmp.Or(ctx.Err(), err)
@@ -38,7 +38,7 @@ func CheckMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool)
 // many bytes they will move. With toBeStarted, a target that owns nothing need not be running.
 func checkMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool) (bytes int64, err error) {
 	groups := c.LookAtAll(ctx)
-	if err := admin.CheckUpgraded(groups, admin.HighestLevel(groups)); err != nil {
+	if err := cmp.Or(admin.CheckUpgraded(groups, admin.HighestLevel(groups)), c.CheckPlaced(groups...)); err != nil {
 		return 0, err
 	}
 	incoming := map[int]int64{}

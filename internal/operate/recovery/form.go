@@ -31,27 +31,10 @@ func Form(ctx context.Context, c *admin.Client, progress health.Progress) error 
 // newFor is how long after `muster init` a fleet is taken to be new, if nothing shows that it has served.
 const newFor = 24 * time.Hour
 
-// FormIfPlaced is Form for a fleet that has no data yet, and so need not begin with pods that could lose some with a zone.
-func FormIfPlaced(ctx context.Context, c *admin.Client, progress health.Progress) error {
-	return form(ctx, c, progress, func(g *admin.Group) error { return checkPods(c, g) })
-}
-
-func checkPods(c *admin.Client, g *admin.Group) error {
-	if health.HasLoosePods(c, g) {
-		return fmt.Errorf("%s has not been formed, since its pods may have a majority in one zone of several, whose loss would lose saved writes. "+
-			"Apply manifests that were made without `--zones prefer`, and delete the pods and claims of what is not formed. "+
-			"In one zone add `--only-zone NAME`, and in two set pod_zones, as docs/operate/kubernetes.md says", witness.GroupName(g.Number))
-	}
-	return nil
-}
-
-// FormIfRecent is FormIfPlaced for a caller that does not know the fleet to be new. Every record of a forming can be
+// FormIfRecent is Form for a caller that does not know the fleet to be new. Every record of a forming can be
 // lost with the disks, and then only the age of the fleet's files tells that disaster from a first start.
 func FormIfRecent(ctx context.Context, c *admin.Client, progress health.Progress) error {
 	return form(ctx, c, progress, func(g *admin.Group) error {
-		if err := checkPods(c, g); err != nil {
-			return err
-		}
 		made, err := c.Config.Made()
 		if err != nil || time.Since(made) < newFor {
 			return err
@@ -166,6 +149,9 @@ func sortByFormed(c *admin.Client, groups []*admin.Group) (found []int, candidat
 
 // formOne takes a step only for a group that may have been retired.
 func formOne(ctx context.Context, c *admin.Client, g *admin.Group, step *moves.Step, complete func(*orders.Order)) error {
+	if err := c.CheckPlaced(g); err != nil {
+		return err
+	}
 	retired := step != nil
 	ctx, cancel := context.WithTimeout(ctx, admin.AskTimeout) // the disks are empty, or nearly
 	defer cancel()

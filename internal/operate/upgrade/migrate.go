@@ -47,7 +47,8 @@ func (m *Migration) Run(ctx context.Context) error {
 	if m.Unattended && m.Config.ManualRollCall() {
 		return errors.New(`fleet.toml has roll_call = "manual"`)
 	}
-	if err := admin.CheckNotOutdated(m.LookAtAll(ctx)); err != nil {
+	groups := m.LookAtAll(ctx)
+	if err := cmp.Or(admin.CheckNotOutdated(groups), m.CheckPlaced(groups...)); err != nil {
 		return err
 	}
 	// Witnesses come first, so that each founding makes its records, and no group serves without them.
@@ -132,6 +133,8 @@ func (m *Migration) plan(ctx context.Context) (restarts []restart, err error) {
 	groups, owners := m.look(ctx), m.newOwners()
 	if err := admin.CheckNotOutdated(groups); err != nil {
 		return nil, admin.Permanent(err)
+	} else if err := m.CheckPlaced(groups...); err != nil {
+		return nil, err
 	}
 	owners.finished, err = finishedMoves(m.Config)
 	if err != nil {
