@@ -43,6 +43,7 @@ These changes came with it, and none was timed alone.
 | option | verdict |
 |---|---|
 | The drills beside the two longest packages | Tried once, beside other work. All three took about 600 s, and the whole 1,381 s |
+| The image, the outside check of the proxy and the short packages side by side | They took 509, 237 and 397 s, and a lone call 0.25 s, so the check failed. On eight cores the first two take 170 and 37 s, so they now take turns |
 | One pool of fleets for the whole machine | Not built. A test that is not parallel would queue behind all the others, and the cores are the limit anyway |
 | No lanes, and more packages at once | Not tried with Kubernetes, whose tests bound the gaps in service |
 
