@@ -8,13 +8,16 @@ DRILL    ?= disks
 FUZZ     ?= Fuzz
 FUZZTIME ?= 10s
 
-.PHONY: help build quick test journal replay seeds traces mutants fuzz hostile drill mixed
+.PHONY: help build archive quick test journal replay seeds traces mutants fuzz hostile drill mixed
 
 help: ## list these targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' Makefile
 
 build: ## build bin/muster
 	go build -o bin/muster ./cmd/muster
+
+archive: ## build the last commit's release, as out/muster-RELEASE-linux-ARCH.tar.gz
+	tools/archive.sh out
 
 quick: ## gofmt, vet, and the quick tests
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }

@@ -43,7 +43,7 @@ The first three were rejected by argument, and not built.
 - **Voters' credentials are not encrypted to the operator's key.** That would let `pull` do without the authority's key, but would let a thief of the lesser key speak as every voter.
 - **A list of revoked certificates would have been incomplete.** Certificates from before a renewal stay valid, and nobody remembers them.
 - **Adoption copies nothing.** A join file for each host would have been 200 copies more. A host's first key is derived from its first voter's private key, which it has already,
-  and the authority's certificate key endorses the key that signs bundles. The cost is stated in [the guide](../CHANGELOG.md#6876a3c-feature-level-3).
+  and the authority's certificate key endorses the key that signs bundles. The cost is stated in [the guide](../CHANGELOG.md#release-3).
 - **A wrong clock cannot misorder bundles, but can still misdate certificates.** So a command refuses to sign if its clock is a day away from those of most hosts that answer.
 
 ## What it costs

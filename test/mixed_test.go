@@ -26,7 +26,7 @@ var against = flag.String("against", "", "the `commit` to mix with this tree (de
 // newOlderFleet returns a fleet whose voters and commands are of the other build, and this tree's program.
 func newOlderFleet(t *testing.T, groups int) (f *rig.Fleet, ours string) {
 	t.Parallel()
-	theirs := rigtest.Release(t, cmp.Or(*against, session.FloorRelease))
+	theirs := rigtest.Release(t, cmp.Or(*against, rigtest.FloorCommit))
 	return rigtest.NewOf(t, theirs, rigtest.Dir(t), groups), rigtest.Binary(t)
 }
 
@@ -176,7 +176,7 @@ func TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing(t *test
 			g.voters[4].Term()
 			first := g.start(g.voters[4].Place)
 			g.Await("it says why it waits", func() error {
-				return rig.Says(g.status(first).Reason, "upgrade every voter to release "+session.FloorRelease)
+				return rig.Says(g.status(first).Reason, "upgrade every voter to "+session.FloorRelease)
 			})
 			g.Throughout(time.Second, "it is not ready", rig.NoneReady(first))
 

@@ -17,6 +17,6 @@ func (versionCmd) Run(context.Context) error {
 }
 
 func version() string {
-	return fmt.Sprintf("muster %s (%s, %s/%s, feature level %d)",
-		build.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, session.NewestLevel)
+	return fmt.Sprintf("muster %s (release %d, %s, %s/%s, feature level %d)",
+		build.Version(), build.Release, runtime.Version(), runtime.GOOS, runtime.GOARCH, session.NewestLevel)
 }

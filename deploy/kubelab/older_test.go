@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/store/session"
 )
 
 // onClusterWith is onCluster for a test that also needs an earlier release. It gives body that one's folder. Its image is muster:old.
@@ -26,7 +25,7 @@ func onClusterWith(t *testing.T, release string, body func(s *site, old string))
 }
 
 func TestAFleetOfTheLastReleaseIsUpgradedAndRolledBack(t *testing.T) {
-	onClusterWith(t, session.FloorRelease, func(s *site, old string) {
+	onClusterWith(t, rigtest.FloorCommit, func(s *site, old string) {
 		s.run("PATH=%s:$PATH\n%s", old, s.steps(onTheHostsNetwork, "IMAGE", "localhost/muster:old", "--groups 3", "--groups 2"))
 		s.awaitWhole()
 		s.play("upgrade", func(s *stage) {

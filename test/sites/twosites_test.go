@@ -13,7 +13,6 @@ import (
 	"example.com/muster/internal/lab/drill/drilltest"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/store/session"
 )
 
 var twoZones = []string{"east", "west", "east", "west", "east", "west"}
@@ -114,7 +113,7 @@ func TestTwoZonesGoOnByThemselvesAfterACutAndWithoutAnyOneHost(t *testing.T) {
 }
 
 func TestStatusLeadsTheLastReleasesFleetInTwoZonesToTheCrossing(t *testing.T) {
-	older := rigtest.Release(t, session.FloorRelease)
+	older := rigtest.LastRelease(t)
 	deployBy(t, 2, func(f *rig.Fleet) *rig.Zones {
 		defer func(newer string) { f.Binary = newer }(f.Binary)
 		f.Binary = older

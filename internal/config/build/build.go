@@ -8,13 +8,16 @@ import (
 	"sync"
 )
 
+// Release numbers the section of CHANGELOG.md that describes this tree.
+const Release = 7
+
 // name overrides what Go records, for builds made without the repository's
 // history, as the image's is:
 //
 //	go build -ldflags "-X example.com/muster/internal/config/build.name=v1.2.3"
 var name string
 
-// Version returns the release's tag, or else the commit, or else "devel". It
+// Version returns the commit's tag, or else the commit, or else "devel". It
 // ends in "+dirty" if the tree had changes that were not committed.
 var Version = sync.OnceValue(func() string {
 	if name != "" {

@@ -101,7 +101,7 @@ func seemOutdated(w *World, slot int) (lift func()) {
 
 func namesTheFloor(p *Process) func() bool {
 	return func() bool {
-		return strings.Contains(p.Status().Reason, "upgrade every voter to release "+session.FloorRelease)
+		return strings.Contains(p.Status().Reason, "upgrade every voter to "+session.FloorRelease)
 	}
 }
 

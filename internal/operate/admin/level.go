@@ -143,7 +143,7 @@ func CheckNotOutdated(groups []*Group) error {
 	for _, g := range groups {
 		for _, p := range g.Slots {
 			if p.Status != nil && p.Status.FeatureLevel < session.FloorLevel {
-				return fmt.Errorf("slot %d of %s runs below feature level %d, and this build works only with release %s or later. "+
+				return fmt.Errorf("slot %d of %s runs below feature level %d, and this build works only with %s or later. "+
 					"Upgrade to that release first, with its own muster and without MUSTER_FEATURE_LEVEL, or stop the fleet and start it on this one: see docs/operate/upgrade.md",
 					p.Slot, witness.GroupName(g.Number), session.FloorLevel, session.FloorRelease)
 			}

@@ -21,7 +21,7 @@ type outdatedPeer struct {
 
 func (o outdatedPeer) reason() string {
 	return fmt.Sprintf("slot %d runs below feature level %d, and this build does not run beside it: "+
-		"first upgrade every voter to release %s, without --feature-level or MUSTER_FEATURE_LEVEL, or else start them all on this build", o.slot, session.FloorLevel, session.FloorRelease)
+		"first upgrade every voter to %s, without --feature-level or MUSTER_FEATURE_LEVEL, or else start them all on this build", o.slot, session.FloorLevel, session.FloorRelease)
 }
 
 // refusesOutdated reports whether any of some processes is outdated, and notes that for the status.

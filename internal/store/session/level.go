@@ -17,7 +17,7 @@ const (
 	// Lower levels occur only in stored data, which stays readable.
 	FloorLevel = 6
 	// FloorRelease names that build to an operator.
-	FloorRelease = "edbca18c"
+	FloorRelease = "release 6"
 	// SeventhLevel is that of every change of format since that release. Each such
 	// change has a constant of its own, defined as this one, which stays true when NewestLevel rises.
 	SeventhLevel = 7

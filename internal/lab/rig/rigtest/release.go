@@ -9,8 +9,10 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/store/session"
 )
+
+// FloorCommit is that of session.FloorRelease.
+const FloorCommit = "edbca18c"
 
 // MarkedRelease is the last that had no witnesses, and noticed a restored disk by marks.
 const MarkedRelease = "939c3e24"
@@ -25,7 +27,7 @@ func Release(t testing.TB, commit string) string {
 }
 
 // LastRelease returns the real program of the release from which this one can be reached under load.
-func LastRelease(t testing.TB) string { return Release(t, session.FloorRelease) }
+func LastRelease(t testing.TB) string { return Release(t, FloorCommit) }
 
 // NewOf returns a fleet in root whose folder another build has written. Its voters and commands are that build's too.
 func NewOf(t testing.TB, binary, root string, groups int) *rig.Fleet {
