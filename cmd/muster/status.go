@@ -53,9 +53,7 @@ func (c *statusCmd) Run(ctx context.Context, f *fleet.Config) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case c.JSON:
-		encoder := json.NewEncoder(os.Stdout)
-		encoder.SetIndent("", "  ")
-		err = encoder.Encode(report)
+		err = printJSON(report)
 	default:
 		health.PrintReport(printer(), report)
 	}

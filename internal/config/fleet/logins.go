@@ -102,6 +102,12 @@ func (c *Config) Login() (Login, error) {
 	return Login{users.Default, password}, nil
 }
 
+// LogsInAsOperator reports whether [Config.Login] is the operator's.
+func (c *Config) LogsInAsOperator() bool {
+	login, _ := c.Login()
+	return login.User == operatorUser
+}
+
 func (c *Config) operatorLoginText() []byte {
 	return []byte("muster login: " + operatorUser + " " + c.Name)
 }

@@ -104,8 +104,12 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if heavy {
 		weight = call.Weight(func([]byte) int { return 0 })
 	}
-	if result := c.admit(cmd, weight); result != forwarded {
-		return result
+	admission := c.admit(cmd, weight)
+	if s.sampling.Load() > 0 {
+		c.sample(admission, cmd, &call.Op, hashSlot)
+	}
+	if admission != forwarded {
+		return admission
 	}
 
 	if s.logsRefusalOf(call) {

@@ -36,6 +36,9 @@ type common struct {
 	lock sync.Locker // the voter's
 	now  func() time.Duration
 
+	sampling atomic.Int32 // how many of the samplers are in use
+	samplers [maxSamplers]atomic.Pointer[sampler]
+
 	// These are under that lock.
 	porters, owedRings []*Service
 	working            []*Service  // the first of the porters

@@ -233,8 +233,12 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 			return result
 		}
 	}
-	if result := c.admit(exec, weight); result != forwarded {
-		return result
+	admission := c.admit(exec, weight)
+	if s.sampling.Load() > 0 {
+		c.sampleTransaction(admission)
+	}
+	if admission != forwarded {
+		return admission
 	}
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.

@@ -17,6 +17,7 @@ var needs = map[string]users.Rights{
 	"GET " + adminapi.MembersPath + "{group}": users.Observe,
 	"GET " + adminapi.TargetsPath:             users.Observe,
 	"GET " + adminapi.MapPath:                 users.Observe,
+	"GET " + adminapi.TopPath:                 users.Observe,
 	"POST " + adminapi.SendingPath:            users.Deliver,
 	"POST " + adminapi.ParcelPath:             users.Deliver,
 }
@@ -52,6 +53,15 @@ func (s *server) lacksTLS(r *http.Request) bool { return s.needTLS && r.TLS == n
 func (s *server) mayObserve(r *http.Request) bool {
 	user := userOf(r)
 	return !s.lacksTLS(r) && user != nil && user.May(users.Observe)
+}
+
+// checkMayReadNames guards the names of keys and consumers. The operator's login is not enough, since every voter that it is sent to could use it again.
+func (s *server) checkMayReadNames(r *http.Request) error {
+	user := userOf(r)
+	if _, isSigned := s.signedDigest(r); isSigned || user.May(users.Read) && !user.Limited() {
+		return nil
+	}
+	return refusal{http.StatusForbidden, "the user " + user.Name + " may not see the names of keys or consumers: use the operator's folder"}
 }
 
 type userKey struct{}

@@ -65,6 +65,8 @@ func (s *server) routes() http.Handler {
 func (s *server) addDataRoutes(private *http.ServeMux) {
 	private.Handle("GET "+adminapi.MembersPath+"{group}", call(s.members))
 	private.HandleFunc("GET "+adminapi.TargetsPath, s.targets)
+	private.Handle("GET "+adminapi.TopPath, call(s.top))
+	private.Handle("POST "+adminapi.TopPath, call(s.top))
 	private.HandleFunc("GET "+adminapi.MapPath, s.keyspaceHint)
 	private.Handle("POST "+adminapi.MovePath, call(s.move))
 	private.Handle("POST "+adminapi.HoldingPath, s.signed(s.holding))
