@@ -83,6 +83,7 @@ and for [each series of runs](runs).
 - [alerts](alerts.md): What pages, and how a dead group is told from a retired one
 - [fleet-page](fleet-page.md): Seeing the fleet
 - [health](health.md): What "healthy" means
+- [top](top.md): `muster top` samples only while someone asks
 
 ## Moves and backups
 - [backup-format](backup-format.md): A backup is an export of sessions, read from a follower

@@ -23,7 +23,8 @@ Commands that are shed count, since they are the load in an overload. Those that
 | 600,000, a group's peak | 12.2 to 14.4 ms, or 20 to 24 ns each | 0.4% of 6.6 µs a command |
 | 4,250, a usual group | 0.82 to 0.85 ms | 0.04% of a core |
 
-MEASURED
+On a live leader under the standard load, 24 windows of two seconds with a request alternated with 24 without. It used 215.3 ms of CPU a second with one (149 to 251), and 215.2 without (161 to 242).
+A first attempt showed 7% to 13% more, but its windows were unequal: those with `muster top` also had the time that the command takes to start and find the leaders.
 
 ## Who may see what
 A monitor may count by hash slot, user and client. Keys name subscribers, so they go only to the default user, or to a call that the operator has signed for that group.
