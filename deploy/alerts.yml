@@ -165,6 +165,13 @@ groups:
           summary: A certificate of {{ $labels.fleet }} expires in {{ $value | humanizeDuration }}.
           action: Run `muster rotate certificates`, or rotate the authority if `muster status` says that it is that which expires.
 
+      - alert: MusterEventsDropped
+        expr: max by (fleet) (muster_events_missed > 0 or increase(muster_events_dropped_total[1h]) > 0)
+        labels: {severity: ticket}
+        annotations:
+          summary: A consumer of {{ $labels.fleet }} has fallen so far behind that its events were dropped.
+          action: Run `muster consumers`. Restart that consumer, unsubscribe it if it is gone, or raise event_buffer_mib.
+
       - alert: MusterParcelHeld
         expr: count by (fleet) (muster_move_held_seconds > 300)
         labels: {severity: ticket}

@@ -322,6 +322,27 @@ func TestAGroupThatAnOldFileLeavesOutPages(t *testing.T) {
 	w.expect(replay{}, "HashSlotsUnowned")
 }
 
+func TestDroppedEventsRaiseATicketAndFailACheck(t *testing.T) {
+	w := watchFleet(t, rig.Options{Groups: 1, Settings: fleet.Settings{EventBufferMiB: 1}})
+	stock := goredis.New(rigtest.Dial(t, client.Options{Addrs: []string{w.voters[0][0].Addr()}}))
+	defer stock.Close()
+	must(t, stock.Do(t.Context(), "EVENTS.SUBSCRIBE", "{a}", "analytics").Err())
+	for range 5 {
+		must(t, stock.Set(t.Context(), "key", strings.Repeat("v", 400<<10), 0).Err())
+	}
+	w.expect(replay{}, "EventsDropped")
+	w.AwaitStatus("failed: events", "missed 3 events in group 0")
+	w.Await("it is listed", func() error {
+		out, _ := w.Run("consumers")
+		return rig.Says(strings.Join(strings.Fields(out), " "), "analytics events 1 of 1 2 3 801 KiB in group 0")
+	})
+
+	must(t, stock.Do(t.Context(), "EVENTS.UNSUBSCRIBE", "{a}", "analytics").Err())
+	w.MustRun("status", "--wait", w.Patience.String())
+	w.expect(replay{}, "EventsDropped")
+	w.expect(replay{lasts: 2 * time.Hour})
+}
+
 func TestUpkeepRaisesTickets(t *testing.T) {
 	w := watch(t, 1)
 	const day = 24 * time.Hour

@@ -29,6 +29,7 @@ type commands struct {
 	Form      formCmd      `cmd:"" help:"Create the groups, once, and wait until they serve."`
 	Status    statusCmd    `cmd:"" help:"Show the fleet, and what to do about anything wrong."`
 	Top       topCmd       `cmd:"" help:"Show the busiest keys, hash slots, users or clients."`
+	Consumers consumersCmd `cmd:"" help:"List the consumers of events and expiries, and how far each is behind."`
 	Page      pageCmd      `cmd:"" help:"Serve the fleet page, for a browser."`
 	Proxy     proxyCmd     `cmd:"" help:"Look like one Redis server, for a program that does not speak Redis Cluster."`
 	Udsf      udsfCmd      `cmd:"" help:"Serve Nudsf (3GPP TS 29.598), for the functions of a 5G core."`

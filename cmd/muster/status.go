@@ -27,7 +27,7 @@ type statusCmd struct {
 	Watch bool          `xor:"repeat" help:"Refresh the status continually, and show the load too."`
 	Every time.Duration `default:"2s" help:"The time between refreshes with --watch (default: ${default})."`
 	Wait  time.Duration `xor:"repeat" placeholder:"DURATION" help:"Wait this long at most for the fleet to be healthy, and fail if it is not."`
-	Only  []string      `enum:"voters,hash-slots,moves,routes,witnesses,sharing,credentials,placement,sites,aliases,layout,bundle,revocations" placeholder:"CHECK" help:"With --wait, wait only for these checks: ${enum}."`
+	Only  []string      `enum:"voters,hash-slots,moves,routes,witnesses,sharing,credentials,placement,sites,aliases,events,layout,bundle,revocations" placeholder:"CHECK" help:"With --wait, wait only for these checks: ${enum}."`
 }
 
 func (c *statusCmd) Run(ctx context.Context, f *fleet.Config) error {

@@ -20,6 +20,15 @@ var failoverMutants = []mutant{
 	{"a reply is kept only for the window", "TestARepeatThatBeginsInsideTheWindowAndArrivesAfterItTakesNoEffect", []edit{
 		{"store/session/idwindow.go", "return window + writeid.AttemptLifetime(window)", "return window"},
 	}},
+	{"event buffer: an entry does not state it", "TestEventsAreDroppedByTheBufferOfTheLeaderThatLoggedThem", []edit{
+		{"store/session/terms.go", ", Limit: t.EventBufferMiB}", "}"},
+	}},
+	{"event buffer: it is stated beside an older build", "TestTheEventBufferKeepsItsSizeWhileAnOlderBuildMayApplyTheLog", []edit{
+		{"protocol/voter/propose.go", "l.usedLevel() >= session.EventBufferLevel", "true"},
+	}},
+	{"event buffer: a founding drops events", "store/session.TestALargerEventBufferCountsTowardTheStoreAndOutlastsAFounding", []edit{
+		{"store/session/adopt.go", "s.level >= EventBufferLevel", "false"},
+	}},
 	{"a stuck move forgets its replies", "store/session.TestAMoveThatIsStuckLeavesNoReplyBehind", []edit{
 		{"store/session/parcel.go", "takes(&p.move, p.since, r)", "takes(&p.move, now, r)"},
 	}},

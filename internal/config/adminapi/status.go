@@ -62,6 +62,8 @@ type Status struct {
 	StoreLimit int64 `json:"store_limit,omitzero"`
 	// ReplyBytes is the part of StoreBytes that is remembered replies.
 	ReplyBytes int64 `json:"reply_bytes,omitzero"`
+	// MissedEvents have been dropped unread, and their consumers have yet to acknowledge that.
+	MissedEvents uint64 `json:"missed_events,omitzero"`
 	// ToleratedIDs are, by user, the writes that it would have refused for their IDs if the upgrade had been finished.
 	ToleratedIDs map[string]writeid.Tally `json:"tolerated_ids,omitempty"`
 

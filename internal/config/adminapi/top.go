@@ -7,6 +7,9 @@ import "time"
 // Keys are given only to a signed call, or to a user that may read every key.
 const TopPath = "/v1/top"
 
+// ConsumersPath answers with a list of session.Lag, to those who may be given keys.
+const ConsumersPath = "/v1/consumers"
+
 // LongestSampling bounds a call of TopPath, and MaxLoads its answer.
 const LongestSampling, MaxLoads = time.Minute, 500
 

@@ -157,6 +157,13 @@ max_store_mib = %d
 voters = [
 `
 
+func (c *Config) renderEventBuffer() string {
+	if c.EventBufferMiB == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\n# How much each group keeps of the events that consumers have yet to read.\nevent_buffer_mib = %d\n", c.EventBufferMiB)
+}
+
 // optional renders a setting as a comment, unless it is set.
 func optional[T int64 | string](name string, value, usual T) string {
 	if value == *new(T) {
@@ -177,7 +184,7 @@ func (c *Config) render() []byte {
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderWitnesses() + c.renderVolume() + c.renderTwoSites() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines())
+	b.WriteString("]\n" + c.renderWitnesses() + c.renderVolume() + c.renderEventBuffer() + c.renderTwoSites() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines())
 	return b.Bytes()
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/store/memory"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -51,6 +52,7 @@ type Settings struct {
 	RoundIntervalMS int64  `toml:"round_interval_ms"`
 	SuspectAfterMS  int64  `toml:"suspect_after_ms"`
 	IDWindowSeconds int64  `toml:"id_window_seconds"`
+	EventBufferMiB  int64  `toml:"event_buffer_mib"`
 	// With "async", a fleet in two zones is laid out like any other, so a write need not cross between them, and a group outlives
 	// the zone that lacks its majority and its witnesses'. It is off because the other zone's loss can then take saved
 	// writes along. Choose it only for sessions that can be made again. Empty means "sync". See journal/two-sites.md.
@@ -168,6 +170,7 @@ func (s *Settings) fillDefaults() {
 func (s Settings) check() error {
 	return errors.Join(
 		between("max_store_mib", s.MaxStoreMiB, 1, largestStoreMiB),
+		between("event_buffer_mib", cmp.Or(s.EventBufferMiB, 1), 1, session.DefaultEventBufferMiB+s.MaxStoreMiB/2), // sessions keep half of the store
 		between("volume_gib", cmp.Or(s.VolumeGiB, 1), 1, largestVolumeGiB),
 		between("id_window_seconds", cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds), shortestIDWindowSeconds, longestIDWindowSeconds),
 		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),

@@ -239,7 +239,7 @@ func (r *referee) seated(slot int) {
 // holdsID reports whether the data of an entry has a write's ID.
 func holdsID(data, id []byte) bool {
 	_, writes := session.CutLevel(data[min(len(data), replica.HeaderSize):])
-	_, writes = session.CutIDWindow(writes)
+	_, writes = session.CutTerms(writes)
 	return bytes.Contains(session.Outline(writes), id)
 }
 

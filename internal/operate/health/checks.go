@@ -34,6 +34,7 @@ var checks = []struct {
 	{"sharing", "no witness shares a machine with a group", "the witnesses share machines with the groups", (*inspection).sharing},
 	{"credentials", "no old snapshot of the hosts would admit a client", "old snapshots of the hosts would admit some clients", (*inspection).credentials},
 	{"aliases", "no group awaits a repair of its aliases", "a group awaits a repair of its aliases", (*inspection).aliases},
+	{"events", "no consumer is missing events", "a consumer has missed events", (*inspection).events},
 	{"placement", "every group survives the loss of any one host or zone",
 		"not every group would survive the loss of one host or zone", (*inspection).placement},
 	{"sites", "no site is lost", "a site is lost", (*inspection).sites},

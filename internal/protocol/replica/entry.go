@@ -29,11 +29,11 @@ type Header struct {
 	Proposer, Round uint64
 	LogTime         time.Duration
 	// These two are encoded as ops, ahead of the writes, unless they are zero.
-	Level    int           // the feature level to which the entry raises the sessions
-	IDWindow time.Duration // zero for the default
+	Level int // the feature level to which the entry raises the sessions
+	session.Terms
 }
 
-// HeaderSize is the length of an encoded Header that has no Level and the default IDWindow.
+// HeaderSize is the length of an encoded Header that has no Level and the default Terms.
 const HeaderSize = 3 * 8
 
 // Append appends the encoded header to buf.
@@ -41,7 +41,7 @@ func (h Header) Append(buf []byte) []byte {
 	buf = binary.LittleEndian.AppendUint64(buf, h.Proposer)
 	buf = binary.LittleEndian.AppendUint64(buf, h.Round)
 	buf = binary.LittleEndian.AppendUint64(buf, uint64(h.LogTime))
-	return session.AppendIDWindow(session.AppendLevel(buf, h.Level), h.IDWindow)
+	return session.AppendTerms(session.AppendLevel(buf, h.Level), h.Terms)
 }
 
 // Open decodes an ordinary entry, and reports whether it is to take effect. This
@@ -55,7 +55,7 @@ func (r *Replica) Open(e *pb.Entry) (h Header, writes []byte, ok bool) {
 	h.Round = binary.LittleEndian.Uint64(data[8:])
 	h.LogTime = time.Duration(binary.LittleEndian.Uint64(data[16:]))
 	h.Level, data = session.CutLevel(data[HeaderSize:])
-	h.IDWindow, writes = session.CutIDWindow(data)
+	h.Terms, writes = session.CutTerms(data)
 	return h, writes, !r.Roster.Judge(roster.FromRaftID(r.Roster.Era, h.Proposer)).Refused()
 }
 
@@ -64,7 +64,7 @@ func (r *Replica) Enter(h Header) {
 	r.Sessions.RaiseLevel(h.Level)
 	r.RecordLevel()
 	r.Sessions.SetEntry(r.Applied.Index)
-	r.Sessions.SetIDWindow(h.IDWindow)
+	r.Sessions.SetTerms(h.Terms)
 	r.Sessions.Advance(h.LogTime)
 }
 

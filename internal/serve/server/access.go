@@ -18,6 +18,7 @@ var needs = map[string]users.Rights{
 	"GET " + adminapi.TargetsPath:             users.Observe,
 	"GET " + adminapi.MapPath:                 users.Observe,
 	"GET " + adminapi.TopPath:                 users.Observe,
+	"GET " + adminapi.ConsumersPath:           users.Observe,
 	"POST " + adminapi.SendingPath:            users.Deliver,
 	"POST " + adminapi.ParcelPath:             users.Deliver,
 }

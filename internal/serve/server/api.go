@@ -67,6 +67,8 @@ func (s *server) addDataRoutes(private *http.ServeMux) {
 	private.HandleFunc("GET "+adminapi.TargetsPath, s.targets)
 	private.Handle("GET "+adminapi.TopPath, call(s.top))
 	private.Handle("POST "+adminapi.TopPath, call(s.top))
+	private.Handle("GET "+adminapi.ConsumersPath, call(s.consumers))
+	private.Handle("POST "+adminapi.ConsumersPath, call(s.consumers))
 	private.HandleFunc("GET "+adminapi.MapPath, s.keyspaceHint)
 	private.Handle("POST "+adminapi.MovePath, call(s.move))
 	private.Handle("POST "+adminapi.HoldingPath, s.signed(s.holding))

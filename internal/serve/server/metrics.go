@@ -174,7 +174,10 @@ func (v *view) collectClients(e exporter) {
 	e.gauge("sessions", "Sessions in the group.", float64(v.status.Sessions))
 	e.gauge("store_bytes", "The approximate size of the group's sessions.", float64(v.status.StoreBytes))
 	e.gauge("store_limit_bytes", "The size at which writes that grow the store are refused.", float64(v.status.StoreLimit))
-	e.gauge("event_bytes", "Selected events that await their consumers. At 32 MiB the oldest are dropped.", float64(v.eventBytes))
+	e.gauge("event_bytes", "Selected events that await their consumers. At event_buffer_mib the oldest are dropped.", float64(v.eventBytes))
+	e.gauge("events_unread", "Events that await the consumer that is furthest behind.", float64(v.unreadEvents))
+	e.gauge("events_missed", "Dropped events whose loss their consumers have yet to acknowledge.", float64(v.status.MissedEvents))
+	e.counter("events_dropped_total", "Unread events that were dropped while this process led.", v.droppedEvents)
 	e.gauge("owner_fences", "Fenced owners. At 4,096 no more can be fenced.", float64(v.fences))
 }
 

@@ -22,8 +22,9 @@ const stallTimeout = 250 * time.Millisecond
 
 // A view is a copy of all that the loop can report, for HTTP to read at leisure.
 type view struct {
-	eventBytes int64
-	fences     int
+	eventBytes                  int64
+	fences                      int
+	droppedEvents, unreadEvents uint64
 
 	status    adminapi.Status
 	voter     voter.Counters
@@ -56,6 +57,11 @@ func (s *server) look() *view {
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		ToleratedIDs: v.clients.ToleratedIDs,
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
+	}
+	v.droppedEvents = s.drops.total
+	for _, lag := range store.Lags() {
+		v.unreadEvents = max(v.unreadEvents, lag.Unread)
+		v.status.MissedEvents += lag.Missed
 	}
 	s.describeWitnesses(&v.status)
 	for i := range v.status.Moves {

@@ -29,6 +29,9 @@ func (s *Store) Adopt(want *keyspace.Ownership, carried []keyspace.Range, salvag
 	if ms.ownership == nil && want.Group < first && len(want.Map.Moved()) == 0 && want.Bar == (keyspace.Bar{}) && want.Deed == nil && len(salvaged) == 0 {
 		return false // without a map, no op has to look its hash slot up
 	}
+	if s.level >= EventBufferLevel { // a founding has no terms, and a store from a snapshot lacks the last entry's
+		s.terms.EventBufferMiB = MaxEventBufferMiB
+	}
 	s.FinishPacking()
 	had := s.OwnershipIn(first, want.Group)
 	for _, p := range ms.outgoing {

@@ -16,7 +16,7 @@ import (
 // It must pass whatever any honest leader has ever logged, or that leader's followers would fall behind for good.
 // So it asks only for what Apply or a snapshot relies on, and ignores the fields that a kind does not use.
 
-// CheckEntry verifies that [CutLevel], [CutIDWindow] and [Store.ApplyEntry] can take some encoded ops.
+// CheckEntry verifies that [CutLevel], [CutTerms] and [Store.ApplyEntry] can take some encoded ops.
 func CheckEntry(ops []byte) error {
 	var op Op
 	d := newDecoder(ops)

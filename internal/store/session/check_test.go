@@ -119,15 +119,15 @@ func (l *liar) op(kind Kind) *Op {
 
 // write offers the store one entry, as a follower would.
 func (l *liar) write(kinds []Kind) {
-	entry := AppendIDWindow(AppendLevel(nil, l.IntN(NewestLevel+2)), time.Duration(l.number()))
+	entry := AppendTerms(AppendLevel(nil, l.IntN(NewestLevel+2)), Terms{time.Duration(l.number()), int(l.number())})
 	entry = l.spoil(appendOp(entry, l.op(oneOf(l, kinds...))), 20)
 	if CheckEntry(entry) != nil {
 		return
 	}
 	level, entry := CutLevel(entry)
-	window, entry := CutIDWindow(entry)
+	terms, entry := CutTerms(entry)
 	l.store.RaiseLevel(level)
-	l.store.SetIDWindow(window)
+	l.store.SetTerms(terms)
 	if l.IntN(2000) == 0 {
 		l.store.Advance(time.Duration(l.number()))
 	}
@@ -208,7 +208,7 @@ func TestTheLargestHonestWritesPassTheCheck(t *testing.T) {
 	} {
 		b.Add(op)
 	}
-	if err := CheckEntry(append(AppendIDWindow(AppendLevel(nil, NewestLevel), time.Hour), b.Writes()...)); err != nil {
+	if err := CheckEntry(append(AppendTerms(AppendLevel(nil, NewestLevel), Terms{IDWindow: time.Hour}), b.Writes()...)); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -138,7 +138,7 @@ func (c *Compressor) makeDiff(s *Store, op *Op, p *Proposal, mayDiff bool) (vers
 		return 0, false
 	}
 	e := lookUp(&s.sessions, op.Key)
-	if !e.found || e.expired(max(c.latest, s.now)) || e.labels.expireByDate() {
+	if !e.found || e.typ == Pool || e.expired(max(c.latest, s.now)) || e.labels.expireByDate() {
 		return 0, false
 	}
 	limit := len(op.Value) / 2

@@ -239,3 +239,13 @@ func TestNoDiffRestsOnASessionThatAnEntryInFlightWillExpire(t *testing.T) {
 		t.Error("the second entry is void")
 	}
 }
+
+// A take changes a pool's value and not its version, so nothing would void an entry whose base it had changed.
+func TestNoDiffRestsOnAPool(t *testing.T) {
+	definition, _ := DefinePool([]byte("1"), []byte("9"), 0)
+	s, c := compressibleStore(Op{Kind: CreatePool, Key: []byte("a"), Value: definition}), &Compressor{Eager: true}
+	_, bases := c.Compress(s, encodeOps(setOp("a", definition)), &Proposal{Round: 1, Settled: true})
+	if s.Len() != 1 || len(bases) > 0 {
+		t.Errorf("with %d pools, the bases are %q", s.Len(), bases)
+	}
+}

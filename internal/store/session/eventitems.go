@@ -183,7 +183,7 @@ func (s *Store) unpackEventItem(it *parcelItem) {
 	case itemSelectedEvent:
 		if f := s.selective.find(name); f != nil {
 			f.push(slices.Clone(rest))
-			s.selective.enforceBudget()
+			s.selective.enforceBudget(s.eventBuffer())
 		}
 	case itemFencedOwner:
 		s.addFence(name, rest, time.Duration(it.number))

@@ -111,7 +111,7 @@ func TestAStoppedConsumerCostsOnlyItself(t *testing.T) {
 	drainEvents(s, "live")
 	for range writes {
 		do(s, Op{Kind: Set, Key: key(0), Value: make([]byte, size)})
-		if events, missed := drainEvents(s, "live"); len(events) != 1 || missed != 0 || s.selective.bytes() > MaxSelectedBytes || s.Memory() > 2*size {
+		if events, missed := drainEvents(s, "live"); len(events) != 1 || missed != 0 || s.selective.bytes() > DefaultEventBufferMiB<<20 || s.Memory() > 2*size {
 			t.Fatalf("the live consumer got %d events and missed %d, with %d bytes kept", len(events), missed, s.selective.bytes())
 		}
 	}

@@ -165,7 +165,7 @@ func (s *Store) undiff(x *expander, op *Op) (ok bool) {
 }
 
 // HasBases reports whether the entry that is to be applied next, and for which Compress returned these, is not void.
-// A session's value never changes without its version. So its leader can then perform the writes that it has, and expand nothing.
+// No value but a pool's, which is never a base, changes without its version. So its leader can then perform the writes that it has, and expand nothing.
 func (s *Store) HasBases(bases Bases) bool {
 	for d := newDecoder(bases); d.More(); {
 		var chains [lookahead]chain

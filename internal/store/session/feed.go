@@ -41,6 +41,8 @@ type feed struct {
 	swept uint64
 	// liveUntil is when its consumer counts as stopped, unless it acknowledges more. See keepLive.
 	liveUntil time.Duration
+	// dropped is for [Store.TakeDropped].
+	dropped uint64
 }
 
 type consumer struct {
@@ -98,6 +100,7 @@ func (f *feed) enforceLimit(now time.Duration) {
 		if f.first >= needed && r.parse(f.event(f.first)) && now-r.deadline < MaxEventAge {
 			return
 		}
+		f.dropped++
 	}
 }
 

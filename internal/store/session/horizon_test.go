@@ -56,7 +56,7 @@ func repeatAtRandom(t *testing.T, meddle func(s *Store, now writeid.Birth)) {
 			case n < 92:
 				passed := time.Duration(rng.Int64N(int64(100 * time.Second)))
 				now = now.Add(passed)
-				s.SetIDWindow(time.Duration(1+rng.IntN(4)) * time.Minute)
+				s.SetTerms(Terms{IDWindow: time.Duration(1+rng.IntN(4)) * time.Minute})
 				s.Advance(s.Now() + passed)
 			case n < 95:
 				stores[owner] = reload(t, s)

@@ -9,9 +9,9 @@ import (
 func countOnce(s *Store, at, window time.Duration, id string) bool {
 	var b Batch
 	b.Add(&Op{Kind: Increment, Key: []byte("n"), Delta: 1, ID: []byte(id)})
-	window, writes := CutIDWindow(append(AppendIDWindow(nil, window), b.Writes()...))
+	terms, writes := CutTerms(append(AppendTerms(nil, Terms{IDWindow: window}), b.Writes()...))
 	before := s.counter
-	s.SetIDWindow(window)
+	s.SetTerms(terms)
 	s.Advance(at)
 	s.Apply(writes)
 	return s.counter != before
@@ -35,7 +35,7 @@ func TestAnIDIsRememberedForTheWindowOfItsOwnEntry(t *testing.T) {
 }
 
 func TestTheDefaultWindowIsNotInTheLog(t *testing.T) {
-	if stated := AppendIDWindow(nil, DefaultIDWindow); len(stated) > 0 {
+	if stated := AppendTerms(nil, Terms{IDWindow: DefaultIDWindow}); len(stated) > 0 {
 		t.Errorf("the first release could not read %x", stated)
 	}
 }

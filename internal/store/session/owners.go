@@ -211,7 +211,7 @@ func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (curs
 	if s.level < AllowancesLevel {
 		allowed = fixedTakeOverWork
 	}
-	paced := s.level >= pacedTakeOversLevel && s.selective.isOutrun(s.now)
+	paced := s.level >= pacedTakeOversLevel && s.selective.isOutrun(s.eventBuffer(), s.now)
 	var saved Result
 	p, more := t.used.next(from)
 	for ; more && work < allowed && !(paced && count > 0); p, more = t.used.next(p + 1) {

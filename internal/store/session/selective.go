@@ -6,9 +6,17 @@ import (
 	"time"
 )
 
-// MaxSelectedBytes is the budget of all the feeds that have a selection. It is apart from [Store.Memory],
-// so a consumer that stops loses events, and does not fill the store.
-const MaxSelectedBytes = 32 << 20
+// The event buffer is the budget of all the feeds that have a selection. The default one is apart from
+// [Store.Memory], so a consumer that stops loses events, and does not fill the store. Any use beyond that counts.
+const (
+	DefaultEventBufferMiB, MaxEventBufferMiB = 32, 1 << 20
+	// EventBufferLevel is the feature level at which an entry's [Terms] may choose another.
+	EventBufferLevel = SeventhLevel
+)
+
+func (s *Store) eventBuffer() int64 {
+	return int64(min(cmp.Or(max(s.terms.EventBufferMiB, 0), DefaultEventBufferMiB), MaxEventBufferMiB)) << 20
+}
 
 // selective has a feed for each consumer that has a selection. With its own numbering, a consumer neither
 // reads past another's events nor is told that it has missed them.
@@ -116,7 +124,7 @@ func (s *Store) announce(event Event, p row) {
 		f.push(*form)
 	}
 	if event.Serial != 0 {
-		s.selective.enforceBudget()
+		s.selective.enforceBudget(s.eventBuffer())
 	}
 }
 
@@ -139,7 +147,7 @@ func (sv *selective) bytes() (n int64) {
 	return n
 }
 
-// SelectedBytes returns how much of MaxSelectedBytes is in use.
+// SelectedBytes returns how much of the event buffer is in use.
 func (s *Store) SelectedBytes() int64 { return s.selective.bytes() }
 
 // keepLive follows a consumer's progress, and the first event for one that had read all.
@@ -150,16 +158,16 @@ func (s *Store) keepLive(f *feed) {
 }
 
 // isOutrun reports whether most of the budget is in use, and a consumer that is reading is among the next to lose events.
-func (sv *selective) isOutrun(now time.Duration) bool {
-	const most = MaxSelectedBytes * 3 / 4
+func (sv *selective) isOutrun(budget int64, now time.Duration) bool {
+	most := budget * 3 / 4
 	return sv.bytes() > most && slices.ContainsFunc(sv.feeds, func(f *feed) bool {
 		return f.bytes > most/int64(len(sv.feeds)) && now < f.liveUntil
 	})
 }
 
 // enforceBudget drops the oldest events of whichever consumer has most, so one that keeps up loses none to one that does not.
-func (sv *selective) enforceBudget() {
-	for excess := sv.bytes() - MaxSelectedBytes; excess > 0; {
+func (sv *selective) enforceBudget(budget int64) {
+	for excess := sv.bytes() - budget; excess > 0; {
 		f := slices.MaxFunc(sv.feeds, func(a, b *feed) int { return cmp.Compare(a.bytes, b.bytes) })
 		// A little extra goes, so that the feeds need not be compared for each event.
 		const slack = 16 << 10
@@ -177,6 +185,8 @@ func (f *feed) lose() {
 	f.dropFirst()
 	if event.Kind == gap && event.Count > 0 {
 		f.first += event.Count - 1
+	} else if event.Kind != gap {
+		f.dropped++
 	}
 	f.skipMoved()
 }

@@ -26,7 +26,8 @@ func (s *Store) Memory() int64 {
 	deadlines := int64(s.deadlines.len()+s.timers.len()) * deadlineBytes
 	absences := int64(len(s.absences.ring)) * absenceBytes
 	adopted := int64(max(len(s.feed.consumers)-MaxConsumers, 0)) * consumerBytes // only moves bring so many
-	return adopted + s.fenced.bytes + s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.moves.parcelBytes() +
+	events := max(s.selective.bytes()-DefaultEventBufferMiB<<20, 0)
+	return adopted + events + s.fenced.bytes + s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.moves.parcelBytes() +
 		s.ReplyMemory() + int64(s.held.replies.len)*replyMemoryBytes
 }
 

@@ -32,7 +32,7 @@ type Store struct {
 	absences     absences
 	moves        moves
 
-	idWindow      time.Duration // that of the current entry; zero for the default
+	terms         Terms // those of the current entry
 	restoration   Restoration
 	restoreNumber uint64 // see cursor.go
 	lostConsumers lostConsumers

@@ -1,0 +1,32 @@
+package session
+
+// A Lag is how far one consumer is behind.
+type Lag struct {
+	Consumer []byte `json:"consumer"`
+	// Selective is unset for a consumer of expiries.
+	Selective bool `json:"selective"`
+	// Unread counts the events that await it, and Missed those that were dropped since it last acknowledged any.
+	Unread uint64 `json:"unread"`
+	Missed uint64 `json:"missed"`
+	// Bytes is the size of its feed. The consumers of expiries share one.
+	Bytes int64 `json:"bytes"`
+}
+
+// Lags returns every consumer's.
+func (s *Store) Lags() (lags []Lag) {
+	for f, name := range s.allConsumers() {
+		cursor := f.consumers[f.find(name)].cursor
+		next := max(cursor, f.first)
+		lags = append(lags, Lag{Consumer: name, Selective: f.selection != nil, Unread: f.end() - next, Missed: next - cursor, Bytes: f.bytes})
+	}
+	return lags
+}
+
+// TakeDropped returns how many events this replica has dropped for want of room since the last call. That is not replicated state.
+func (s *Store) TakeDropped() (n uint64) {
+	n, s.feed.dropped = s.feed.dropped, 0
+	for _, f := range s.selective.feeds {
+		n, f.dropped = n+f.dropped, 0
+	}
+	return n
+}
