@@ -81,6 +81,7 @@ and for [each series of runs](runs).
 
 ## Monitoring
 - [alerts](alerts.md): What pages, and how a dead group is told from a retired one
+- [dropped-events](dropped-events.md): Dropped events are shown, and their buffer has a setting
 - [fleet-page](fleet-page.md): Seeing the fleet
 - [health](health.md): What "healthy" means
 - [top](top.md): `muster top` samples only while someone asks

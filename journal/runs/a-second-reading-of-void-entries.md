@@ -11,7 +11,8 @@ A scratch test of the store showed it: a TTL of 1 s, the store at 990 ms, an ent
 All replicas agree, the round's writers get `UNKNOWN`, and an error is logged. The simulator would fail such a seed. The mend is for the `Compressor` to remember the greatest log time that it has been shown.
 
 **A pool's value changes without its version,** in `takeFromPool`, against the comment on `HasBases`. So the void rule does not guard a diff from a pool's definition.
-The leader's foresight does: a take marks the pool's key as written. No failure follows today. It would be safer to take no diff from a pool.
+The leader's foresight does: a take marks the pool's key as written. No failure follows today. It would be safer to take no diff from a pool, and now none is taken (`TestNoDiffRestsOnAPool`).
+No client sees the part that changes, which is where the next search begins. `WATCH` on a pool does not notice a take, but it could not notice a release either, since that changes only an alias. The manual says so.
 
 ## The void rule
 
