@@ -81,6 +81,7 @@ and for [each series of runs](runs).
 
 ## Monitoring
 - [alerts](alerts.md): What pages, and how a dead group is told from a retired one
+- [audit-lines](audit-lines.md): Failed logins, refusals and orders are logged at a bounded rate
 - [dropped-events](dropped-events.md): Dropped events are shown, and their buffer has a setting
 - [fleet-page](fleet-page.md): Seeing the fleet
 - [health](health.md): What "healthy" means

@@ -49,7 +49,7 @@ func credentials(t testing.TB) (flags []string, config *tls.Config, bearer func(
 
 	flags = []string{"--tls-cert", file, "--tls-key", file, "--client-ca", file, "--token-key", file}
 	bearer = func(scope string) []string {
-		token, err := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"scope": scope, "aud": "UDSF", "exp": template.NotAfter.Unix()}).SignedString(key)
+		token, err := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"scope": scope, "sub": "smf-1", "aud": "UDSF", "exp": template.NotAfter.Unix()}).SignedString(key)
 		must(t, err)
 		return []string{"Authorization", "Bearer " + token}
 	}
@@ -75,6 +75,15 @@ func TestCertificatesAndTokens(t *testing.T) {
 	says(t, g.must(403, "PUT records/1", mixed(`{"callbackReference":"`+newCallback(t).uri+`"}`), bearer("nudsf-dr")...), "--callback-network")
 	is(t, g.must(201, "PUT records/1", mixed("{}"), bearer("nudsf-dr")...).Get("Location"), g.uri("records/1"))
 	g.must(200, "GET records/1", nothing, bearer("nudsf-dr nudsf-dr:record:read")...)
+
+	stranger := config.Clone()
+	_, other, _ := credentials(t)
+	stranger.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &other.Certificates[0], nil }
+	g.useTLS(stranger)
+	g.awaitStatus("another authority's certificate is refused", 0)
+	for _, line := range []string{`event=login-failed who="" from=127.0.0.1 what=token`, "event=refused who=smf-1 ", "what=certificate"} {
+		await(t, "the log has "+line, func() bool { return strings.Contains(g.logged(), line) })
+	}
 }
 
 func TestGetPreviousNeedsTheScopeToRead(t *testing.T) {

@@ -3,7 +3,6 @@ package fleet
 import (
 	"crypto/ed25519"
 	"fmt"
-	"slices"
 )
 
 // A Permit is the operator's permission to ask one voter for a survey. A survey
@@ -30,8 +29,16 @@ func (cr *Credentials) Honours(p Permit, v Voter) bool {
 }
 
 func (cr *Credentials) signedByOperator(text, signature []byte) bool {
-	signed := func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, signature) }
-	return slices.ContainsFunc(cr.OperatorsNow(), signed)
+	return cr.signer(text, signature) != nil
+}
+
+func (cr *Credentials) signer(text, signature []byte) ed25519.PublicKey {
+	for _, key := range cr.OperatorsNow() {
+		if ed25519.Verify(key, text, signature) {
+			return key
+		}
+	}
+	return nil
 }
 
 // A Call is an HTTP request to one group that only the operator may make.
@@ -51,7 +58,7 @@ func (c *Config) SignCall(key ed25519.PrivateKey, call Call) []byte {
 	return ed25519.Sign(key, c.callText(call))
 }
 
-// HonoursCall reports whether an operator signed this call.
-func (cr *Credentials) HonoursCall(call Call, signature []byte) bool {
-	return cr.signedByOperator(cr.fleet.callText(call), signature)
+// SignerOfCall returns the key of the operator that signed this call, or nil if none did.
+func (cr *Credentials) SignerOfCall(call Call, signature []byte) ed25519.PublicKey {
+	return cr.signer(cr.fleet.callText(call), signature)
 }

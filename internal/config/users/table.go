@@ -1,6 +1,7 @@
 package users
 
 import (
+	"cmp"
 	"crypto/tls"
 	"slices"
 
@@ -31,6 +32,14 @@ func (t *Table) List() *List { return &t.list }
 
 // Find returns the user of this name, or nil.
 func (t *Table) Find(name string) *User { return t.byName[name] }
+
+// KnownName returns the name under which a client tried to log in, if that is a user's. Any other may be a password.
+func (t *Table) KnownName(name string) string {
+	if u := t.byName[cmp.Or(name, Default)]; u != nil {
+		return u.Name
+	}
+	return ""
+}
 
 // HasWriterBeside reports whether any other named user may write.
 func (t *Table) HasWriterBeside(u *User) bool {

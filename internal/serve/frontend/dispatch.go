@@ -61,6 +61,7 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 
 	if call.Failure != "" {
 		c.reply().Mistake(known, call)
+		c.auditFailure(cmd, call.Failure)
 		if len(words) > 1 { // a WATCH of no key guards nothing
 			c.noteRefused(words)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/config/password"
 	"example.com/muster/internal/config/users"
+	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/frontend/resp"
 )
 
@@ -69,6 +70,7 @@ func (c *Conn) logIn(name []byte, call *resp.Call) {
 	u, password := s.latestUsers().LogIn(string(name), sent, c.tlsState(), !s.cfg.NeedPassword)
 	if u == nil {
 		call.Fail(wrongPassword)
+		c.audit(audit.LoginFailed, s.users.KnownName(string(name)), "password")
 		return
 	}
 	c.logInAs(u, password, call.Fail)
@@ -86,6 +88,8 @@ func (c *Conn) logInAtOnce() {
 	}
 	if u != nil {
 		c.logInAs(u, key, c.hangUp)
+	} else if shown {
+		c.audit(audit.LoginFailed, "", "certificate")
 	}
 	if c.ending {
 		c.settle()

@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/session"
@@ -120,6 +121,8 @@ type Config struct {
 	// Observe, if set, is told of each request that the voter answered.
 	Observe func(took time.Duration, reads, writes int)
 	Log     *slog.Logger
+	// Audit defaults to one that writes to Log.
+	Audit *audit.Log
 }
 
 // Stats counts what a Service has done since it was made.
@@ -214,6 +217,7 @@ func NewService(cfg Config) *Service {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	cfg.Audit = cmp.Or(cfg.Audit, audit.New(cfg.Log))
 	cfg.MaxBuffered = cmp.Or(cfg.MaxBuffered, maxBuffered)
 	cfg.MaxClients = cmp.Or(cfg.MaxClients, DefaultMaxClients)
 	cfg.IDWindow = cmp.Or(cfg.IDWindow, session.DefaultIDWindow)

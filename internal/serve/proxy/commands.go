@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )
@@ -169,6 +170,7 @@ func (c *conn) dispatch(words [][]byte) {
 	_, hasDatabase := c.server.cfg.Databases[c.database]
 	switch {
 	case !c.authenticated.Load() && (cmd == nil || cmd.rules&beforeAuth == 0):
+		c.audit(audit.LoginFailed, "no credential")
 		c.refuse(needPassword)
 	case cmd == nil:
 		c.server.metrics.unknown.Inc()

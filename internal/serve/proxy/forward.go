@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/replies"
 	"example.com/muster/internal/store/keyspace"
@@ -140,7 +141,11 @@ func (c *conn) conclude(reply []byte, err error) []byte {
 		return nil
 	case err == nil:
 		if isError(reply) {
-			s.metrics.errors.WithLabelValues(firstWord(reply)).Inc()
+			word := firstWord(reply)
+			s.metrics.errors.WithLabelValues(word).Inc()
+			if word == "NOPERM" {
+				c.audit(audit.Refused, "a command beyond the proxy's user")
+			}
 		}
 		return reply
 	case errors.Is(err, client.ErrUnknown), errors.Is(err, errReplyLost), errors.Is(err, errHalfDone):

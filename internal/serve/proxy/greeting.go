@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )
@@ -40,6 +41,9 @@ func (c *conn) logIn(password []byte) bool {
 	}
 	given, wanted := sha256.Sum256(password), sha256.Sum256([]byte(c.server.cfg.Password))
 	right := subtle.ConstantTimeCompare(given[:], wanted[:]) == 1
+	if !right {
+		c.audit(audit.LoginFailed, "password")
+	}
 	if !c.authenticated.Load() && !c.server.guesses.awaitVerdict(c.whole, c.loginEnds, right) {
 		c.abort() // or it would be told that the password is wrong
 		return false

@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -34,4 +36,16 @@ func TestAConnectionWithNoPasswordMakesWayForANewOne(t *testing.T) {
 		first.send("PING")
 		first.expect("+OK", "+PONG")
 	})
+}
+
+func TestAFailedLoginIsLoggedWithoutItsPassword(t *testing.T) {
+	var logged strings.Builder
+	play(t, Config{Password: "secret", Log: slog.New(slog.NewTextHandler(&logged, nil))}, func(s *stage) {
+		program := s.connect()
+		program.send("AUTH guess", "GET k")
+		program.expect("-"+wrongPassword, "-"+needPassword)
+	})
+	if text := logged.String(); strings.Count(text, "event=login-failed") != 2 || strings.Contains(text, "guess") {
+		t.Error(text)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/users"
+	"example.com/muster/internal/serve/audit"
 )
 
 // needs has the right that each of these patterns needs. Any other needs users.Operate.
@@ -36,11 +37,13 @@ func (s *server) guard(private *http.ServeMux) http.Handler {
 			http.Error(w, "this voter needs TLS: use https, and trust credentials/ca.pem from the fleet's folder",
 				http.StatusForbidden)
 		case user == nil:
+			auditRefusal(r, pattern)
 			w.Header().Set("WWW-Authenticate", `Basic realm="muster"`)
 			http.Error(w, "this voter needs a user's name and password, as HTTP Basic: "+
 				"`muster user add NAME --role monitor` makes a user for status and metrics, "+
 				"and muster's commands take one from MUSTER_USER and MUSTER_PASSWORD", http.StatusUnauthorized)
 		case !user.May(needed):
+			auditRefusal(r, pattern)
 			http.Error(w, "the user "+user.Name+" may not ask for this: status and metrics need the role monitor, "+
 				"and orders need the operator's folder", http.StatusForbidden)
 		default:
@@ -59,27 +62,35 @@ func (s *server) mayObserve(r *http.Request) bool {
 // checkMayReadNames guards the names of keys and consumers. The operator's login is not enough, since every voter that it is sent to could use it again.
 func (s *server) checkMayReadNames(r *http.Request) error {
 	user := userOf(r)
-	if _, isSigned := s.signedDigest(r); isSigned || user.May(users.Read) && !user.Limited() {
+	if _, signer := s.signedDigest(r); signer != nil || user.May(users.Read) && !user.Limited() {
 		return nil
 	}
 	return refusal{http.StatusForbidden, "the user " + user.Name + " may not see the names of keys or consumers: use the operator's folder"}
 }
 
-type userKey struct{}
+// A caller is whoever sent a request.
+type caller struct {
+	user    *users.User // nil if the login is wrong or missing
+	claimed string      // the user that a wrong one named, if there is such a user
+	audit   *audit.Log
+}
+
+type callerKey struct{}
 
 // authenticate returns the request with its user attached. Every request is
 // judged afresh, so a connection that is kept open outlives no user.
 func (s *server) authenticate(r *http.Request) *http.Request {
 	name, password, _ := r.BasicAuth()
-	user := s.credentials.AuthenticateOn(r.TLS, fleet.Login{User: name, Password: password}, !s.needPassword)
-	return r.WithContext(context.WithValue(r.Context(), userKey{}, user))
+	c := caller{user: s.credentials.AuthenticateOn(r.TLS, fleet.Login{User: name, Password: password}, !s.needPassword), audit: s.audit}
+	if c.user == nil && password != "" {
+		c.claimed = s.credentials.Users().KnownName(name)
+	}
+	return r.WithContext(context.WithValue(r.Context(), callerKey{}, c))
 }
 
-// userOf returns nil if the request's login is wrong or missing.
-func userOf(r *http.Request) *users.User {
-	user, _ := r.Context().Value(userKey{}).(*users.User)
-	return user
-}
+func callerOf(r *http.Request) caller { return r.Context().Value(callerKey{}).(caller) }
+
+func userOf(r *http.Request) *users.User { return callerOf(r).user }
 
 // usersPoll is how long a change of users, or the revocation of a host, may take to reach open connections.
 // A voter with no clients, in a group that writes nothing, looks only when its gossip wakes, every few seconds.

@@ -109,6 +109,9 @@ func (c call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	answer, err := c(w, r)
 	if err != nil {
 		refused, _ := errors.AsType[refusal](err)
+		if refused.status == http.StatusForbidden {
+			auditRefusal(r, r.Pattern)
+		}
 		http.Error(w, err.Error(), cmp.Or(refused.status, http.StatusServiceUnavailable))
 	} else if raw, ok := answer.([]byte); ok {
 		w.Write(raw)
@@ -226,9 +229,11 @@ func (s *server) order(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err := s.readOrder(r, &order); err != nil {
 		return nil, err
 	}
-	if !order.SignedBy(s.credentials.OperatorsNow()) {
+	signer := s.signer(order.SignedBy)
+	if signer == nil {
 		return nil, refusal{http.StatusForbidden, orders.ErrUnauthorized.Error()}
 	}
+	s.auditOrder(r, signer, string(order.Kind))
 	return ask(r.Context(), s, commandTimeout, func(answer func([]byte, error)) {
 		err := s.voter.Obey(s.loop.Now(), order)
 		if err != nil {

@@ -29,6 +29,7 @@ func (s *server) withBundleLogin(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		standing, offers := s.standingOf(r), r.Method == http.MethodPost
 		if standing == fleet.Unknown || standing == fleet.AsHost && offers {
+			auditRefusal(r, r.Pattern)
 			http.Error(w, "the fleet does not list this key for that", http.StatusForbidden)
 			return
 		}
@@ -81,6 +82,7 @@ func (s *server) takeBundle(_ http.ResponseWriter, r *http.Request) (any, error)
 		return nil, refusal{http.StatusConflict, "the bundle is not signed by this fleet's authority"}
 	case taken.Relation == bundle.Newer:
 		s.log.Info("took a bundle", "version", b.Version(), "change", b.Note())
+		s.auditOrder(r, b.Operator(), fmt.Sprintf("publish version %d: %s", b.Version(), b.Note()))
 	}
 	if own := s.credentials.Bundle(); own != nil {
 		receipt.ID = own.ID()

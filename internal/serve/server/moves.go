@@ -37,6 +37,7 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := s.acceptMove(m, group); err != nil {
 		return nil, err
 	}
+	s.auditOrder(r, s.signer(m.SignedBy), fmt.Sprint("move ", m))
 	if kind == session.Freeze && m.Target >= s.credentials.RereadLayout().Groups && s.isYetToFreeze(r.Context(), m) {
 		return nil, refusal{http.StatusConflict, fmt.Sprintf("group %d is not in service in this voter's fleet.toml, "+
 			"so nobody would serve the hash slots: run `muster pull`, and this command again", m.Target)}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -24,33 +25,36 @@ const (
 // signature before it reads the body, so that nobody else can make it hold one.
 func (s *server) signed(next func(w http.ResponseWriter, r *http.Request, body []byte) (any, error)) call {
 	return func(w http.ResponseWriter, r *http.Request) (any, error) {
-		body, err := s.readSigned(r)
+		body, signer, err := s.readSigned(r)
 		if err != nil {
 			return nil, err
+		}
+		if !isQuestion(r.URL.Path, body) {
+			s.auditOrder(r, signer, r.Pattern)
 		}
 		return next(w, r, body)
 	}
 }
 
-// signedDigest returns the digest that a request gives for its body, and whether the operator signed that.
-func (s *server) signedDigest(r *http.Request) (digest []byte, isSigned bool) {
+// signedDigest returns the digest that a request gives for its body, and the operator that signed that, if any.
+func (s *server) signedDigest(r *http.Request) (digest []byte, signer ed25519.PublicKey) {
 	digest, _ = hex.DecodeString(r.Header.Get(adminapi.DigestHeader))
 	signature, _ := hex.DecodeString(r.Header.Get(adminapi.SignatureHeader))
-	return digest, s.credentials.HonoursCall(fleet.Call{Group: s.cfg.Group, URI: r.URL.RequestURI(), Digest: digest}, signature)
+	return digest, s.credentials.SignerOfCall(fleet.Call{Group: s.cfg.Group, URI: r.URL.RequestURI(), Digest: digest}, signature)
 }
 
 // readSigned returns the body of a signed call.
-func (s *server) readSigned(r *http.Request) ([]byte, error) {
-	digest, isSigned := s.signedDigest(r)
-	if !isSigned {
-		return nil, refusal{http.StatusForbidden, "the request is not signed for this group with this fleet's operator credential: " +
+func (s *server) readSigned(r *http.Request) (body []byte, signer ed25519.PublicKey, err error) {
+	digest, signer := s.signedDigest(r)
+	if signer == nil {
+		return nil, nil, refusal{http.StatusForbidden, "the request is not signed for this group with this fleet's operator credential: " +
 			"run `muster` in the operator's folder"}
 	}
-	body, err := readBody(r, maxSignedBody)
+	body, err = readBody(r, maxSignedBody)
 	if sum := sha256.Sum256(body); err == nil && !bytes.Equal(sum[:], digest) {
-		return nil, refusal{http.StatusBadRequest, "the body is not the one that was signed"}
+		return nil, nil, refusal{http.StatusBadRequest, "the body is not the one that was signed"}
 	}
-	return body, err
+	return body, signer, err
 }
 
 // readBody returns a body of at most limit bytes.
@@ -71,8 +75,8 @@ func readBody(r *http.Request, limit int64) ([]byte, error) {
 // signed call. Those that do not are decoded one at a time, which keeps them to one core.
 func (s *server) readOrder(r *http.Request, order any) (err error) {
 	var body []byte
-	if _, isSigned := s.signedDigest(r); isSigned || r.ContentLength > maxUnsignedBody {
-		body, err = s.readSigned(r)
+	if _, signer := s.signedDigest(r); signer != nil || r.ContentLength > maxUnsignedBody {
+		body, _, err = s.readSigned(r)
 	} else {
 		body, err = readBody(r, maxUnsignedBody)
 		s.decoding.Lock()

@@ -7,16 +7,18 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/udsf/sbi"
 )
 
 // admit reports whether a request has a credential, whatever that allows. If not, it has replied.
 func (g *Gateway) admit(w http.ResponseWriter, r *http.Request) bool {
-	err := g.checkCertificate(w, r)
+	credential, err := "certificate", g.checkCertificate(w, r)
 	if err == nil {
-		err = g.checkToken(w, r)
+		credential, err = "token", g.checkToken(w, r)
 	}
 	if err != nil {
+		g.auditProblem(audit.LoginFailed, r, err, credential)
 		g.refuse(w, problemOf(err))
 	}
 	return err == nil
@@ -31,7 +33,32 @@ func (g *Gateway) authorize(w http.ResponseWriter, r *http.Request, op operation
 	if previous, _ := strconv.ParseBool(r.URL.Query().Get("get-previous")); previous {
 		scopes = append(scopes, op.scope[:strings.LastIndex(op.scope, ":")]+":read")
 	}
-	return g.checkToken(w, r, scopes...)
+	err := g.checkToken(w, r, scopes...)
+	if err != nil {
+		g.auditProblem(audit.Refused, r, err, op.name)
+	}
+	return err
+}
+
+// auditProblem names a caller by the subject of its token, or else of its certificate, if that has been verified.
+func (g *Gateway) auditProblem(kind audit.Kind, r *http.Request, err error, what string) {
+	if problemOf(err).Status == http.StatusServiceUnavailable {
+		return // it is no fault of the caller's
+	}
+	var who string
+	if kind == audit.Refused {
+		if tokens, err := g.Tokens(); err == nil {
+			who = tokens.Subject(r.Header.Get("Authorization"))
+		}
+	}
+	if who == "" && r.TLS != nil && len(r.TLS.VerifiedChains) > 0 {
+		who = r.TLS.VerifiedChains[0][0].Subject.String()
+	}
+	g.audit.Add(audit.Event{Kind: kind, Who: who, From: r.RemoteAddr, What: what})
+}
+
+func (g *Gateway) auditHandshake(from string) {
+	g.audit.Add(audit.Event{Kind: audit.LoginFailed, From: from, What: "certificate"})
 }
 
 // checkCertificate keeps an open connection from outliving its certificate, or that one's authority.

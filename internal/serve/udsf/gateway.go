@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/udsf/sbi"
 	"example.com/muster/internal/serve/web"
 )
@@ -59,6 +60,7 @@ type Gateway struct {
 	gate    *sbi.Gate
 	caller  *sbi.Caller
 	metrics *metrics
+	audit   *audit.Log
 	warn    func(message string, args ...any)
 	// longSearches has a token for each search of many results that is in progress.
 	longSearches chan struct{}
@@ -69,7 +71,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	g := &Gateway{
 		Config: config, realms: map[string]map[string]*storage{}, longSearches: make(chan struct{}, longSearchesAtOnce),
 		gate:   &sbi.Gate{Instance: config.Instance, MaxRequests: int64(config.MaxRequests), MaxBytes: MaxBuffers},
-		caller: sbi.NewCaller(config.Callbacks, config.ClientTLS),
+		caller: sbi.NewCaller(config.Callbacks, config.ClientTLS), audit: audit.New(config.Log),
 	}
 	g.metrics, g.warn = newMetrics(g), g.seldom()
 	for _, name := range config.Storages {
@@ -92,7 +94,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	port := web.Config{
-		Handler: g.routes(), Log: g.Log, TLS: g.ServerTLS, HTTP2: true, Name: root.Hostname(), Dropped: g.metrics.countDrop,
+		Handler: g.routes(), Log: g.Log, TLS: g.ServerTLS, HTTP2: true, Name: root.Hostname(), Dropped: g.metrics.countDrop, Distrusted: g.auditHandshake,
 		MaxConnections: g.MaxConnections, MaxHeader: 64 << 10, MaxHeaders: max(g.MaxRequests*headersPerRequest, MaxBuffers/2),
 		ReplyTimeout: g.Timeout + 2*web.TransferTimeout, Grace: g.Timeout + time.Second,
 	}

@@ -149,6 +149,9 @@ func (c *conn) shakeHands() error {
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nthis port needs TLS: use https\n")
 	}
+	if errors.As(err, new(*tls.CertificateVerificationError)) && c.server.Distrusted != nil {
+		c.server.Distrusted(c.from)
+	}
 	if err == nil {
 		c.handshake.reader.N = math.MaxInt64
 		c.handshake, c.security = nil, new(secure.ConnectionState())

@@ -39,6 +39,8 @@ type Config struct {
 	ReplyTimeout, Grace time.Duration
 	// Dropped, if set, is told whenever the server ends a connection or a request, for one of the Reasons.
 	Dropped func(reason string)
+	// Distrusted, if set, is told the host of a caller whose certificate a handshake has refused.
+	Distrusted func(from string)
 }
 
 const crowded, outOfMemory, panicked = "too_many_connections", "memory", "panic"

@@ -69,6 +69,16 @@ func (t *Tokens) Check(authorization string, scopes ...string) error {
 	return nil
 }
 
+// Subject returns the function to which the token in an Authorization header was issued, if that is sound.
+func (t *Tokens) Subject(authorization string) string {
+	_, token, _ := strings.Cut(authorization, " ")
+	c, err := t.verify(strings.TrimSpace(token))
+	if err != nil {
+		return ""
+	}
+	return c.Subject
+}
+
 func (c *claims) allow(scope string) error {
 	service, _, _ := strings.Cut(scope, ":")
 	var hasService, hasFiner, hasOperation bool
