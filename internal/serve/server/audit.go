@@ -17,7 +17,7 @@ func auditRefusal(r *http.Request, pattern string) {
 	if c.user != nil {
 		event.Kind, event.Who = audit.Refused, c.user.Name
 	}
-	c.audit.Add(event)
+	go c.audit.Add(event) // so that the refusal waits for no log
 }
 
 // signer returns the operator's key that passes a check of a signature, or nil.
