@@ -23,42 +23,49 @@ import (
 type commands struct {
 	VersionFlag kong.VersionFlag `name:"version" help:"Show which build this is."`
 
-	Up        upCmd        `cmd:"" help:"Run a whole fleet on this machine, making it first if need be."`
-	Init      initCmd      `cmd:"" help:"Write a new fleet's fleet.toml and credentials."`
-	Serve     serveCmd     `cmd:"" help:"Run one voter, in the foreground."`
-	Form      formCmd      `cmd:"" help:"Create the groups, once, and wait until they serve."`
-	Status    statusCmd    `cmd:"" help:"Show the fleet, and what to do about anything wrong."`
-	Top       topCmd       `cmd:"" help:"Show the busiest keys, hash slots, users or clients."`
-	Consumers consumersCmd `cmd:"" help:"List the consumers of events and expiries, and how far each is behind."`
-	Page      pageCmd      `cmd:"" help:"Serve the fleet page, for a browser."`
-	Proxy     proxyCmd     `cmd:"" help:"Look like one Redis server, for a program that does not speak Redis Cluster."`
-	Udsf      udsfCmd      `cmd:"" help:"Serve Nudsf (3GPP TS 29.598), for the functions of a 5G core."`
-	Apply     applyCmd     `cmd:"" help:"Show how fleet.toml differs from the fleet's, check it, and publish it."`
-	Pull      pullCmd      `cmd:"" help:"Bring an operator's folder up to date, or rebuild it from its keys."`
-	Host      hostCmd      `cmd:"" help:"Add and list the machines that may run voters, or revoke one's key."`
-	Site      siteCmd      `cmd:"" help:"Show what a zone's loss would cost; drain a zone, go on without it, or take it back."`
-	Replace   replaceCmd   `cmd:"" help:"Give a slot to another process."`
-	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
-	Salvage   salvageCmd   `cmd:"" help:"Save the sessions on latched or retired groups' disks, for a recover after a rollback."`
-	Resize    resizeCmd    `cmd:"" help:"Change the number of groups while the fleet serves."`
-	Move      moveCmd      `cmd:"" help:"Move chosen hash slots to another group."`
-	Rebalance rebalanceCmd `cmd:"" help:"Even out the voters over the hosts, while the fleet serves."`
-	Widen     widenCmd     `cmd:"" help:"Give each witness a sixth slot, so that it restarts without any one host."`
-	Restart   restartCmd   `cmd:"" help:"Restart the hosts, one at a time, while the fleet serves."`
-	Upgrade   upgradeCmd   `cmd:"" help:"Restart the hosts on which a new binary is installed, one at a time."`
-	Migrate   migrateCmd   `cmd:"" help:"Open a stopped fleet of a release that had no witnesses, and give it those."`
-	Backup    backupCmd    `cmd:"" help:"Write every session of a serving fleet to a folder."`
-	Verify    verifyCmd    `cmd:"" help:"Check a backup. It needs no fleet."`
-	Restore   restoreCmd   `cmd:"" help:"Plan, and then confirm, replacing every session with those of a backup."`
-	User      userCmd      `cmd:"" help:"Add, change, list and remove the users that clients log in as."`
-	Rotate    rotateCmd    `cmd:"" help:"Change certificates, the authority, the password or other keys, with no outage."`
-	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
-	Guard     guardCmd     `cmd:"" help:"Refuse evictions that a group cannot afford. The Kubernetes manifests run this."`
-	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`
-	Drill     drillCmd     `cmd:"" help:"Put a fleet through faults under load, and check every promise."`
+	Up        upCmd        `cmd:"" group:"Create and run a fleet" help:"Run a whole fleet on this machine, making it first if need be."`
+	Init      initCmd      `cmd:"" group:"Create and run a fleet" help:"Write a new fleet's fleet.toml and credentials."`
+	Serve     serveCmd     `cmd:"" group:"Create and run a fleet" help:"Run one voter, in the foreground."`
+	Form      formCmd      `cmd:"" group:"Create and run a fleet" help:"Create the groups, once, and wait until they serve."`
+	Manifests manifestsCmd `cmd:"" group:"Create and run a fleet" help:"Print the Kubernetes manifests for a fleet."`
+	Guard     guardCmd     `cmd:"" group:"Create and run a fleet" help:"Refuse evictions that a group cannot afford. The Kubernetes manifests run this."`
 
-	Version    versionCmd    `cmd:"" help:"Show which build this is."`
-	Completion completionCmd `cmd:"" help:"Print the script that lets a shell complete muster's commands."`
+	Status    statusCmd    `cmd:"" group:"Watch it" help:"Show the fleet, and what to do about anything wrong."`
+	Top       topCmd       `cmd:"" group:"Watch it" help:"Show the busiest keys, hash slots, users or clients."`
+	Consumers consumersCmd `cmd:"" group:"Watch it" help:"List the consumers of events and expiries, and how far each is behind."`
+	Page      pageCmd      `cmd:"" group:"Watch it" help:"Serve the fleet page, for a browser."`
+
+	Proxy proxyCmd `cmd:"" group:"Serve other programs" help:"Look like one Redis server, for a program that does not speak Redis Cluster."`
+	Udsf  udsfCmd  `cmd:"" group:"Serve other programs" help:"Serve Nudsf (3GPP TS 29.598), for the functions of a 5G core."`
+
+	Apply  applyCmd  `cmd:"" group:"Change its files and credentials" help:"Show how fleet.toml differs from the fleet's, check it, and publish it."`
+	Pull   pullCmd   `cmd:"" group:"Change its files and credentials" help:"Bring an operator's folder up to date, or rebuild it from its keys."`
+	User   userCmd   `cmd:"" group:"Change its files and credentials" help:"Add, change, list and remove the users that clients log in as."`
+	Rotate rotateCmd `cmd:"" group:"Change its files and credentials" help:"Change certificates, the authority, the password or other keys, with no outage."`
+
+	Host      hostCmd      `cmd:"" group:"Change its hosts, groups and builds" help:"Add and list the machines that may run voters, or revoke one's key."`
+	Site      siteCmd      `cmd:"" group:"Change its hosts, groups and builds" help:"Show what a zone's loss would cost; drain a zone, go on without it, or take it back."`
+	Rebalance rebalanceCmd `cmd:"" group:"Change its hosts, groups and builds" help:"Even out the voters over the hosts, while the fleet serves."`
+	Resize    resizeCmd    `cmd:"" group:"Change its hosts, groups and builds" help:"Change the number of groups while the fleet serves."`
+	Move      moveCmd      `cmd:"" group:"Change its hosts, groups and builds" help:"Move chosen hash slots to another group."`
+	Widen     widenCmd     `cmd:"" group:"Change its hosts, groups and builds" help:"Give each witness a sixth slot, so that it restarts without any one host."`
+	Restart   restartCmd   `cmd:"" group:"Change its hosts, groups and builds" help:"Restart the hosts, one at a time, while the fleet serves."`
+	Upgrade   upgradeCmd   `cmd:"" group:"Change its hosts, groups and builds" help:"Restart the hosts on which a new binary is installed, one at a time."`
+	Migrate   migrateCmd   `cmd:"" group:"Change its hosts, groups and builds" help:"Open a stopped fleet of a release that had no witnesses, and give it those."`
+
+	Replace replaceCmd `cmd:"" group:"Mend it" help:"Give a slot to another process."`
+	Recover recoverCmd `cmd:"" group:"Mend it" help:"Plan, and then confirm, the restart of a latched group."`
+	Salvage salvageCmd `cmd:"" group:"Mend it" help:"Save the sessions on latched or retired groups' disks, for a recover after a rollback."`
+
+	Backup  backupCmd  `cmd:"" group:"Back it up" help:"Write every session of a serving fleet to a folder."`
+	Verify  verifyCmd  `cmd:"" group:"Back it up" help:"Check a backup. It needs no fleet."`
+	Restore restoreCmd `cmd:"" group:"Back it up" help:"Plan, and then confirm, replacing every session with those of a backup."`
+
+	Bench benchCmd `cmd:"" group:"Test it" help:"Measure a running fleet under load."`
+	Drill drillCmd `cmd:"" group:"Test it" help:"Put a fleet through faults under load, and check every promise."`
+
+	Version    versionCmd    `cmd:"" group:"About this program" help:"Show which build this is."`
+	Completion completionCmd `cmd:"" group:"About this program" help:"Print the script that lets a shell complete muster's commands."`
 }
 
 // fleetFlag is embedded by every subcommand that works on a fleet's folder.
@@ -126,7 +133,7 @@ func run() error {
 	parser := kong.Must(&commands{},
 		kong.Name("muster"),
 		kong.Description("A replicated session store in which no copy of a disk can vote."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{"version": version()},
 		refuseOctal,
 	)
