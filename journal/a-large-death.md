@@ -18,5 +18,5 @@ The last user of an address space frees it. The second process holds only a pipe
 ## What it costs
 - `ps` and `pidof` show one more process, with the voter's memory and arguments. It starts only once a store has 64 MiB.
 - Whatever kills both, such as the kernel when memory runs out, or a signal to the whole cgroup, leaves it to chance which frees the memory. The death may then be noticed as a freeze is.
-- It is an orphan for its last moment. If `muster up` is a container's first process, nothing reaps it: that leaves a zombie for each exit of a large voter.
+- It is an orphan for its last moment. This was first listed as a bug, by reading: a zombie wherever `muster up` is a container's first process. But the supervisor waits for any child, and a run as process 1 of a namespace left none (`TestAnOrphanOfAChildIsReaped`).
 - There is no arm64 version, since none could be tested.

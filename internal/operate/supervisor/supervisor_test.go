@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/muster/internal/lab/require"
 )
 
@@ -56,6 +58,17 @@ func TestKilledChildIsRestarted(t *testing.T) {
 		t.Errorf("reported %+v", e)
 	}
 	nextPid(t, child, pid)
+}
+
+// A container's first process inherits orphans as a subreaper does.
+func TestAnOrphanOfAChildIsReaped(t *testing.T) {
+	require.NoError(t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+	defer unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 0, 0, 0, 0)
+	child := shell(t.TempDir(), "a", `echo $(sleep 600 >/dev/null & echo $!); exec sleep 600`)
+	start(t, child)
+	orphan := nextPid(t, child, 0)
+	require.NoError(t, syscall.Kill(orphan, syscall.SIGKILL))
+	require.Eventually(t, time.Minute, "no zombie is left", func() bool { return syscall.Kill(orphan, 0) == syscall.ESRCH })
 }
 
 func TestFailureQuotesTheLastLine(t *testing.T) {
