@@ -182,6 +182,6 @@ func (c *Conn) readAheadIfNotReading() {
 		c.wait.warned = true
 		s.cfg.Log.Warn("a client is not reading its replies, so its commands will wait: "+
 			"make it read while it writes, or send shorter pipelines",
-			"client", c.wire.RemoteAddr(), "name", c.name, "unread_bytes", c.wire.Unsent())
+			"user", c.userName(), "client", c.wire.RemoteAddr(), "name", c.name, "unread_bytes", c.wire.Unsent())
 	}
 }
