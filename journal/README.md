@@ -209,6 +209,9 @@ and for [each series of runs](runs).
 - [witness-founding](witness-founding.md): Founding an era with witnesses
 - [witnesses](witnesses.md): Witnesses: the record, and how they run
 
+## Users
+- [tls-keys](tls-keys.md): A worn link between voters is replaced, since Go changes no TLS key
+
 ## Users and keys
 - [credential-files](credential-files.md): Credentials follow their files
 - [removed-hosts](removed-hosts.md): What a removed host knows

@@ -38,7 +38,8 @@ type link struct {
 	rank   uint64
 	dialed *address // nil if the other side dialled
 	heard  time.Duration
-	unread int // the input that Received last left with the connection
+	sent   int64 // bytes; see wear.go
+	unread int   // the input that Received last left with the connection
 	dead   bool
 }
 
@@ -83,6 +84,7 @@ func (l *link) send(encode func([]byte) []byte) {
 		l.t.complaints.Do(func() { l.t.cfg.Log.Error("dropped a message that is too long to send", "peer", l.from.Addr) })
 		return
 	}
+	l.sent += int64(len(*out) - before)
 	l.t.stats.MessagesSent++
 	l.t.stats.BytesSent += uint64(len(*out) - before)
 }

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -342,5 +343,34 @@ func TestProbeTakesOnlyRefusalOrAnotherProcessAsEvidence(t *testing.T) {
 	}
 	if refusing.BoundFor(roster.Process{Bound: "192.0.2.1:7001"}) {
 		t.Error("this machine's loopback was taken for another's")
+	}
+}
+
+func TestAWornLinkIsReplacedWithNoHangUp(t *testing.T) {
+	f := newFleet(t)
+	a, b := startNode(t, f, 0, 0), startNode(t, f, 0, 1)
+	a.send(b.self, "first")
+	b.expect(t, a, "first")
+	for round := range 4 * maxCallers {
+		from, to := a, b
+		if round%2 == 1 {
+			from, to = b, a
+		}
+		from.do(func() {
+			for _, l := range from.links {
+				l.sent = wornAfter
+			}
+		})
+		require.Eventually(t, patience, "it sends on a fresh link", func() (isFresh bool) {
+			from.send(to.self, "next")
+			to.expect(t, from, "next")
+			from.do(func() {
+				isFresh = slices.ContainsFunc(from.links, func(l *link) bool { return l.sent > 0 && !l.isWorn() })
+			})
+			return isFresh
+		})
+	}
+	if links := a.counts().Links; links > maxCallers+2 || len(a.hangUps)+len(b.hangUps) > 0 {
+		t.Errorf("there are %d links, and %d and %d hang-ups", links, len(a.hangUps), len(b.hangUps))
 	}
 }

@@ -187,7 +187,7 @@ func (t *Transport) Serve(ln net.Listener) {
 // to the process with to's boot key if there is a link to it, and otherwise to
 // whoever is at to's bound address and whoever is at its name.
 func (t *Transport) Send(to roster.Process, encode func([]byte) []byte) {
-	if l := t.linkTo(to.Boot); l != nil {
+	if l := t.linkForSending(to.Boot); l != nil {
 		l.send(encode)
 	} else {
 		t.Broadcast([]roster.Process{to}, encode)
@@ -199,7 +199,7 @@ func (t *Transport) Send(to roster.Process, encode func([]byte) []byte) {
 func (t *Transport) Broadcast(to []roster.Process, encode func([]byte) []byte) {
 	m := &envelope{message: encode(nil)}
 	for _, p := range to {
-		if l := t.linkTo(p.Boot); l != nil {
+		if l := t.linkForSending(p.Boot); l != nil {
 			m.sendOver(l)
 		} else {
 			t.sendByAddress(p, m)
