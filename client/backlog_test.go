@@ -8,7 +8,7 @@ import (
 // roundTrip sends all that it may, and has that answered after a time. It returns how many of the calls were old, and how many new.
 func (c *throttled) roundTrip(takes time.Duration) (old, fresh int) {
 	c.fill()
-	for call := c.inFlight.first; call != nil; call = call.next {
+	for call := range c.inFlight.all() {
 		call.sentAt = c.now
 	}
 	old, fresh = c.backlog.inFlight, c.inFlight.len-c.backlog.inFlight

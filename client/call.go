@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"sync"
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
@@ -77,13 +76,15 @@ type call struct {
 	write *write // is kept for the next asWrite
 }
 
-// maxIdleCommand is the largest buffer that an idle call keeps.
-const maxIdleCommand = 64 << 10
-
-var idleCalls = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
-
 // newCall begins a command. The first argument after its name routes it.
-func newCall(words []any) *call { return idleCalls.Get().(*call).begin(words) }
+func newCall(words []any) *call { return takeCall(0).begin(words) }
+
+// newCallWith is newCall for one whose next word is a value.
+func newCallWith(words []any, value []byte) *call {
+	c := takeCall(len(value)).begin(words)
+	c.add(value)
+	return c
+}
 
 func (c *call) begin(words []any) *call {
 	c.add(words[:2]...)
@@ -107,24 +108,6 @@ func (c *call) name() string {
 	words.bytes()
 	words.bytes()
 	return words.text()
-}
-
-func (c *call) recycle() {
-	reusable := c.reset()
-	if reusable {
-		idleCalls.Put(c)
-	}
-}
-
-// reset reports whether the call may be used again.
-func (c *call) reset() bool {
-	if c.abandonedIn != nil || cap(c.body) > maxIdleCommand {
-		return false
-	}
-	body, done, replyBuffer, write := c.body[:0], c.done, c.replyBuffer, c.write
-	*c = call{}
-	c.body, c.done, c.replyBuffer, c.write = body, done, replyBuffer, write
-	return true
 }
 
 // prefetch is for a call that is about to be used, and may be nil. A call waits for milliseconds at each stage, and so leaves the cache.

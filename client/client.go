@@ -44,6 +44,7 @@ import (
 
 	"example.com/muster/client/internal/coalesce"
 	"example.com/muster/client/internal/identity"
+	"example.com/muster/internal/store/cacheline"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -101,25 +102,27 @@ type Options struct {
 
 // Client is a connection to a fleet.
 type Client struct {
-	names   *names  // nil if the program has its own Dialer
-	options Options // with the defaults filled in
+	// Every call reads these, so they are together.
+	options   Options // with the defaults filled in
+	poller    *coalesce.Poller
+	hadDoubts atomic.Bool
+	losses    losses
+	admission admission
+
+	names *names // nil if the program has its own Dialer
 	// serverName is the one in the first voter's certificate, once there has been one.
 	serverName atomic.Pointer[string]
 	identity   identity.Fleet
 	refused    refusedLogins
 	fleet      fleetMap
-	poller     *coalesce.Poller
 
-	writes    writes
-	losses    losses
-	idWindow  atomic.Int64 // a duration
-	doubts    sync.Map     // from an ownID to its continuity: see noteDoubt
-	hadDoubts atomic.Bool
-	conns     atomic.Uint64 // numbers them
-	guesses   guesses
-	admission admission
-	watched   atomic.Int64 // see watchTime
-	hadCalls  bool         // in the watchdog's last round
+	writes   writes
+	idWindow atomic.Int64  // a duration
+	doubts   sync.Map      // from an ownID to its continuity: see noteDoubt
+	conns    atomic.Uint64 // numbers them
+	guesses  guesses
+	watched  atomic.Int64 // see watchTime
+	hadCalls bool         // in the watchdog's last round
 	// See spare.go. Only the watchdog uses lastTended.
 	searchDials *dialBudget
 	lastTended  int
@@ -189,6 +192,13 @@ func newClient(o Options) *Client {
 	c.fleet.reloading = make(chan struct{}, 1)
 	c.fleet.groups.Store(new([]*group))
 	return c
+}
+
+// prefetch is for a client that is about to begin some calls.
+func (c *Client) prefetch() {
+	cacheline.Prefetch(&c.options.Hook)
+	cacheline.Prefetch(&c.hadDoubts)
+	cacheline.Prefetch(&c.admission)
 }
 
 // Options returns the client's options, with the defaults and the fleet's server name filled in.

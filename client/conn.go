@@ -56,7 +56,7 @@ type conn struct {
 
 	// The group's mutex guards these.
 	socket   *socket // nil until it is connected
-	inFlight callList
+	inFlight inFlight
 	classes  classCounts   // see throttle.go
 	interim  interim       // see raw.go
 	backlog  backlog       // see backlog.go
@@ -84,7 +84,11 @@ func (c *conn) learnIDWindow(reply []byte, err error) error {
 func (c *conn) write() {
 	context.AfterFunc(c.ctx, func() { c.fail(ErrClosed) })
 	c.gathers.Store(coalesce.Gather(c.socket.raw()))
-	c.group.client.workers.Go(c.read)
+	footprint := c.footprint()
+	c.group.mu.Lock()
+	c.group.footprint = footprint
+	c.group.mu.Unlock()
+	c.group.client.workers.Go(func() { c.fail(coalesce.Serve(c.socket.raw(), footprint, c.takeReplies)) })
 	for {
 		c.sending.Lock()
 		next := c.sendBatch(true, 0)
@@ -99,6 +103,19 @@ func (c *conn) write() {
 			runtime.Gosched()
 		}
 	}
+}
+
+// footprint has what is used for each packet. A process with many connections finds none of that in its cache.
+func (c *conn) footprint() (f cacheline.Footprint) {
+	f.Add(c)
+	f.Add(c.socket)
+	f.Add(c.socket.raw())
+	f.Add(c.group)
+	f.Add(&c.group.client.losses)
+	if c.socket.Conn != c.socket.raw() {
+		f.AddTLS(c.socket.Conn)
+	}
+	return f
 }
 
 // What is left after a batch.
@@ -215,13 +232,13 @@ type arrival struct {
 	written *written
 }
 
-// read gives each reply to its call, until the connection ends.
-func (c *conn) read() { c.fail(coalesce.Serve(c.socket.raw(), c.takeReplies)) }
-
-// takeReplies reads from the socket once. It may run on the poller's goroutine, so it calls none of the program's code.
+// takeReplies reads from the socket once, and gives each reply to its call. It may run on the poller's goroutine, so it calls none of the program's code.
 func (c *conn) takeReplies(by *coalesce.Attendant) (err error) {
 	t := &c.turn
 	defer t.unsent.send(0)
+	if c.gathers.Load() { // so the read does not wait
+		defer c.socket.giveBack(c.socket.borrow())
+	}
 	err = c.socket.fill()
 	if err != nil {
 		return err
@@ -269,29 +286,31 @@ func (c *conn) match(arrivals []arrival, now time.Duration) {
 	}
 	c.silence = 0
 	heard := false
+	for i := range min(len(arrivals), prefetchAhead) {
+		c.inFlight.prefetch(i)
+	}
 	for i := range arrivals {
 		a := &arrivals[i]
-		if first := c.inFlight.first; first.followsDeadline {
+		if i+prefetchAhead < len(arrivals) {
+			c.inFlight.prefetch(prefetchAhead)
+		}
+		if first := c.inFlight.first(); first.followsDeadline {
 			first.followsDeadline = false
 			c.interim.due--
 			_ = c.deadline.learn(a.reply, a.err) // if it was refused, so are the calls
 			continue
 		}
-		if first := c.inFlight.first; first.followsLogTime {
+		if first := c.inFlight.first(); first.followsLogTime {
 			first.followsLogTime = false
 			c.interim.due--
 			_ = c.deadline.learnLogTime(a.reply, a.err)
 			c.noteLogTime(false)
 			continue
 		}
-		if c.interim.absorb(c.inFlight.first, a) {
+		if c.interim.absorb(c.inFlight.first(), a) {
 			continue
 		}
-		a.call = c.inFlight.remove(c.inFlight.first)
-		c.inFlight.first.prefetch()
-		if f := a.call.flight; f != nil {
-			cacheline.Prefetch(f)
-		}
+		a.call = c.inFlight.pop()
 		verdict := judge(true, a.err)
 		a.verdict = verdict
 		if i == len(arrivals)-1 {
@@ -367,7 +386,7 @@ func (c *conn) reset(cause error) {
 		return
 	}
 	for failure := fmt.Errorf("%s: %w", c.addr, cause); c.inFlight.len > 0; {
-		call := c.inFlight.remove(c.inFlight.first)
+		call := c.inFlight.pop()
 		claimed := call.claim()
 		if claimed {
 			call.flight.repeat(failure)

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"example.com/muster/internal/store/cacheline"
 )
 
 var (
@@ -40,6 +42,8 @@ type group struct {
 	// flusher is set while the queue is left to the end of a turn, such as the Flush of a Pipeline. See spacing.go.
 	flusher *unsent
 	regular regular
+	// footprint is that of the latest connection.
+	footprint cacheline.Footprint
 
 	route route
 	// failed is why route.leader could not be used, if that is the latest news of it.
@@ -101,6 +105,9 @@ func (g *group) enqueue(ctx context.Context, c *call) error {
 		return ErrClosed
 	case !g.owns(c):
 		return errRerouted
+	}
+	if g.queue.len == 0 { // so a packet is about to be sent
+		g.footprint.Prefetch()
 	}
 	c.sent, c.sentOld = false, false
 	g.regular.vote(c.attendant)
@@ -376,7 +383,7 @@ func (g *group) served() {
 // for too long since then, it resets the connection, so that the kernel stops sending it.
 func (g *group) expire(now time.Duration) {
 	if g.conn != nil {
-		for c := g.conn.inFlight.first; c != nil; c = c.next {
+		for c := range g.conn.inFlight.all() {
 			if now >= c.expires+lastAttemptTime {
 				g.conn.reset(errNoAnswer)
 				break

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
+	"example.com/muster/internal/store/cacheline"
 )
 
 // A Pipeline lets one goroutine keep many calls in progress, which at high rates takes a fraction of the processor time of a
@@ -25,19 +26,25 @@ type Pipeline[T any] struct {
 	// the loop over [Pipeline.Outcomes]. Turn it on if you keep none of them, as with [JSON]. See journal/client-pipelines.md.
 	ReuseReplies bool
 
-	store   *Store[T]
+	store Store[T]
+	pipe
+}
+
+// A pipe is the part of a Pipeline that does not depend on the type of its values.
+type pipe struct {
+	client  *Client
+	poller  *coalesce.Poller // the client's
 	pending int
+	warm    bool // it has begun a call since the last Flush
 	turn    turn
 	watcher watcher
 	// attendant reads the replies of the connections on which this pipeline makes most calls.
-	attendant     *coalesce.Attendant
-	idle          []*task[T]
-	reads, writes spareCalls
-	taken         []*task[T] // from ended or its own reading; those before next have been given out
-	next          int
+	attendant coalesce.Attendant
+	taken     []*task // from ended or its own reading; those before next have been given out
+	next      int
 
 	mu    sync.Mutex
-	ended []*task[T]
+	ended []*task
 	ready chan struct{}
 }
 
@@ -53,13 +60,15 @@ type Outcome[T any] struct {
 
 // Pipeline returns a pipeline with no calls.
 func (s *Store[T]) Pipeline() *Pipeline[T] {
-	ready := make(chan struct{}, 1)
-	return &Pipeline[T]{store: s, ready: ready, attendant: &coalesce.Attendant{Wake: ready}}
+	p := &Pipeline[T]{store: *s}
+	p.client, p.poller, p.ready = s.client, s.client.poller, make(chan struct{}, 1)
+	p.attendant.Wake = p.ready
+	return p
 }
 
 // Get begins a call like [Store.Get].
 func (p *Pipeline[T]) Get(ctx context.Context, tag uint64, key string) {
-	p.newTask(ctx, tag).begin(harmless, p.reads.take(shortCommand).begin([]any{"SESSION.DESCRIBE", key}))
+	p.newTask(ctx, tag).begin(harmless, newCall([]any{"SESSION.DESCRIBE", key}), p.ReuseReplies)
 }
 
 // Lookup begins a call like [Store.Lookup].
@@ -70,9 +79,9 @@ func (p *Pipeline[T]) Lookup(ctx context.Context, tag uint64, alias string) {
 }
 
 // method is for a call that takes several steps. A loss is reported only when its outcome is taken.
-func (p *Pipeline[T]) method(ctx context.Context) method {
+func (p *pipe) method(ctx context.Context) method {
 	steps := asSteps(ctx)
-	return method{client: p.store.client, ctx: steps, steps: steps, watcher: &p.watcher}
+	return method{client: p.client, ctx: steps, steps: steps, watcher: &p.watcher}
 }
 
 // Create begins a call like [Store.Create].
@@ -87,7 +96,7 @@ func (p *Pipeline[T]) Update(ctx context.Context, tag uint64, key string, fence 
 
 // Handover begins a call like [Store.Handover].
 func (p *Pipeline[T]) Handover(ctx context.Context, tag uint64, key string, fence int64, owner string, options ...Option) {
-	p.write(ctx, tag, p.writes.take(shortCommand).begin([]any{"SESSION.HANDOVER", key, fence, owner}), key, options)
+	p.write(ctx, tag, newCall([]any{"SESSION.HANDOVER", key, fence, owner}), key, options)
 }
 
 // HandoverWith begins a call like [Store.HandoverWith].
@@ -97,17 +106,17 @@ func (p *Pipeline[T]) HandoverWith(ctx context.Context, tag uint64, key string, 
 
 // Patch begins a call like [Store.Patch].
 func (p *Pipeline[T]) Patch(ctx context.Context, tag uint64, key string, fence int64, options ...Option) {
-	p.write(ctx, tag, p.writes.take(shortCommand).begin([]any{"SESSION.PATCH", key, fence}), key, options)
+	p.write(ctx, tag, newCall([]any{"SESSION.PATCH", key, fence}), key, options)
 }
 
 // Touch begins a call like [Store.Touch].
 func (p *Pipeline[T]) Touch(ctx context.Context, tag uint64, key string, fence int64, ttl time.Duration) {
-	p.write(ctx, tag, p.writes.take(shortCommand).begin([]any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}), key, nil)
+	p.write(ctx, tag, newCall([]any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}), key, nil)
 }
 
 // Delete begins a call like [Store.Delete].
 func (p *Pipeline[T]) Delete(ctx context.Context, tag uint64, key string, fence int64, options ...Option) {
-	p.write(ctx, tag, p.writes.take(shortCommand).begin([]any{"SESSION.DELETE", key, fence}), key, options)
+	p.write(ctx, tag, newCall([]any{"SESSION.DELETE", key, fence}), key, options)
 }
 
 func (p *Pipeline[T]) writeValue(ctx context.Context, tag uint64, args []any, key string, value T, options []Option) {
@@ -118,9 +127,7 @@ func (p *Pipeline[T]) writeValue(ctx context.Context, tag uint64, args []any, ke
 		k.landed(&k.flight, nil)
 		return
 	}
-	call := p.writes.take(shortCommand + len(encoded)).begin(args)
-	call.add(encoded)
-	p.write(ctx, tag, call, key, options)
+	p.write(ctx, tag, newCallWith(args, encoded), key, options)
 }
 
 func (p *Pipeline[T]) write(ctx context.Context, tag uint64, call *call, key string, options []Option) {
@@ -128,7 +135,7 @@ func (p *Pipeline[T]) write(ctx context.Context, tag uint64, call *call, key str
 	k.writes = true
 	if len(w.aliases) == 0 {
 		call.add("ID", idOr(w.id))
-		k.begin(lasting, call)
+		k.begin(lasting, call, true)
 		return
 	}
 	call.reusesReply = true
@@ -140,8 +147,9 @@ func (p *Pipeline[T]) write(ctx context.Context, tag uint64, call *call, key str
 //
 // If a group's connection is busy and has only just sent, its calls go a little later, with no need of another Flush.
 func (p *Pipeline[T]) Flush() {
+	p.warm = false
 	p.turn.unsent.send(flushGrace)
-	p.store.client.poller.Look()
+	p.poller.Look()
 }
 
 // Pending returns the number of calls whose outcomes have yet to be taken.
@@ -160,7 +168,7 @@ func (p *Pipeline[T]) Outcomes() iter.Seq[Outcome[T]] {
 			k := p.taken[p.next]
 			p.taken[p.next] = nil
 			p.next, p.pending = p.next+1, p.pending-1
-			more = yield(k.conclude())
+			more = yield(p.conclude(k))
 			k.recycle()
 		}
 		if p.next < len(p.taken) {
@@ -177,7 +185,7 @@ const scratchSize = 128 << 10
 
 var idleScratch = sync.Pool{New: func() any { return new([scratchSize]byte) }}
 
-func (p *Pipeline[T]) takeEnded(scratch []byte) (lent bool) {
+func (p *pipe) takeEnded(scratch []byte) (lent bool) {
 	if p.next < len(p.taken) { // a loop that keeps stopping early would otherwise take a new one each time
 		scratch = nil
 	}
@@ -189,6 +197,9 @@ func (p *Pipeline[T]) takeEnded(scratch []byte) (lent bool) {
 	lent, p.attendant.Scratch = len(p.attendant.Scratch) > 0, nil
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, k := range p.ended { // which have been on other processors
+		cacheline.Prefetch(k)
+	}
 	p.taken = append(p.taken, p.ended...)
 	clear(p.ended)
 	p.ended = p.ended[:0]

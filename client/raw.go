@@ -155,7 +155,7 @@ func rawCall(all ...[][]byte) (*call, error) {
 
 // callFor returns a call with no words yet, which a key routes.
 func callFor(key []byte) *call {
-	c := idleCalls.Get().(*call)
+	c := takeCall(0)
 	c.key, c.hashSlot = key, keyspace.HashSlot(key)
 	return c
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
+	"example.com/muster/internal/store/cacheline"
 )
 
 const (
@@ -110,7 +111,9 @@ func (c *Client) pursue(ctx context.Context, r *course) {
 
 // begin reports whether there is room for a call. If so, its place must later be released.
 func (c *Client) begin(ctx context.Context, r *course, effect effect) bool {
+	cacheline.Prefetch(&c.writes[r.call.hashSlot]) // see withhold
 	r.group = c.fleet.owners[r.call.hashSlot].Load()
+	cacheline.Prefetch(r.group)
 	if effect.writes() {
 		r.call.began, r.call.aging.wallBegan = clocks()
 	} else {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
@@ -170,6 +171,33 @@ func (s *socket) next() ([]byte, error) {
 	}
 	s.taken += n
 	return s.in[s.taken-n : s.taken], nil
+}
+
+// Connections share their room for input, so that a busy process finds it in its cache.
+type inputRoom [64 << 10]byte
+
+var idleInputs = sync.Pool{New: func() any { return new(inputRoom) }}
+
+// borrow moves the input to such a room, unless it is much of a large reply. Replies from there are valid until giveBack.
+func (s *socket) borrow() (room *inputRoom, own []byte) {
+	rest := s.in[s.taken:]
+	if len(rest) > len(room)/2 {
+		return nil, nil
+	}
+	room, own = idleInputs.Get().(*inputRoom), s.in
+	s.in, s.taken = append(room[:0], rest...), 0
+	return room, own
+}
+
+func (s *socket) giveBack(room *inputRoom, own []byte) {
+	if room == nil {
+		return
+	}
+	if cap(own) > maxRead {
+		own = make([]byte, 0, minRead)
+	}
+	s.in, s.taken = append(own[:0], s.in[s.taken:]...), 0
+	idleInputs.Put(room)
 }
 
 // fill waits for more input.

@@ -163,9 +163,7 @@ func (s *Store[T]) writeValue(ctx context.Context, args []any, value T, options 
 	if err != nil {
 		return Stamp{}, err
 	}
-	call := newCall(args)
-	call.add(encoded)
-	return s.write(ctx, call, key, options)
+	return s.write(ctx, newCallWith(args, encoded), key, options)
 }
 
 func (s *Store[T]) encode(key string, value T) ([]byte, error) {

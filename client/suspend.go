@@ -57,7 +57,7 @@ func (c *conn) noteLogTime(served bool) {
 	}
 	g.logLead = lead
 	// The voter gave its answer before it read the calls that are still in flight, so they are aged from that.
-	for call := c.inFlight.first; call != nil; call = call.next {
+	for call := range c.inFlight.all() {
 		if call.abandonedIn == nil && !call.aging.inDoubt {
 			call.aging.logLead = lead
 		}

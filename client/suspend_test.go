@@ -23,7 +23,7 @@ func isSent(g *group, c *call) bool {
 	g.queue.push(c)
 	batch, _ := g.conn.nextBatch(nil, 0)
 	if len(batch) > 0 {
-		g.conn.inFlight.remove(c)
+		g.conn.inFlight.pop()
 	}
 	return len(batch) > 0
 }
@@ -84,7 +84,7 @@ func TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup(t *testing.T) {
 			batch, _ = former.conn.nextBatch(nil, 0)
 		}
 		former.mu.Lock()
-		former.conn.inFlight.remove(former.conn.inFlight.first).finish(fmt.Appendf(nil, ":%d\r\n", (time.Hour+away).Milliseconds()), nil)
+		former.conn.inFlight.pop().finish(fmt.Appendf(nil, ":%d\r\n", (time.Hour+away).Milliseconds()), nil)
 		former.mu.Unlock()
 		if err := <-asked; err != nil || isSent(next, r.call) != want {
 			t.Errorf("after a pause of %v, repeated is %v (%v)", away, !want, err)
@@ -130,7 +130,7 @@ func TestAStaleMapDoesNotEndAWriteWhoseGroupIsRestarting(t *testing.T) {
 	for ; len(asked) == 0; runtime.Gosched() {
 		if batch, _ := other.conn.nextBatch(nil, 0); len(batch) > 0 {
 			other.mu.Lock()
-			other.conn.inFlight.remove(other.conn.inFlight.first).finish(nil, moved)
+			other.conn.inFlight.pop().finish(nil, moved)
 			other.mu.Unlock()
 		}
 	}
@@ -175,7 +175,7 @@ func TestAWriteIsAgedFromTheLogTimeAtWhichItWasSent(t *testing.T) {
 		sendTo(g, &served, time.Hour)
 		sendTo(g, &doubted, time.Hour)
 		g.conn.match([]arrival{{reply: []byte("+OK\r\n")}}, clock())
-		g.conn.inFlight.remove(doubted.call)
+		g.conn.inFlight.pop()
 		if client.settle(t.Context(), &doubted, nil, true, errStalled, false) {
 			t.Fatalf("%s: the write is not to be repeated", name)
 		}

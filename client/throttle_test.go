@@ -51,7 +51,7 @@ func (c *throttled) fill() int {
 
 func (c *throttled) reply(calls int, err error) {
 	for range calls {
-		c.countReply(c.inFlight.remove(c.inFlight.first), judge(true, err), err, c.now)
+		c.countReply(c.inFlight.pop(), judge(true, err), err, c.now)
 	}
 }
 
@@ -172,8 +172,8 @@ func TestAnEmergencyCallPassesALongQueue(t *testing.T) {
 	c := newThrottled()
 	c.offer(t.Context(), maxInFlight)
 	emergency := c.offer(WithPriority(t.Context(), PriorityEmergency), 1)
-	if sent := c.fill(); sent != maxInFlight+1 || c.inFlight.first != emergency.call {
-		t.Errorf("%d were sent, and the first had the priority %v", sent, c.inFlight.first.terms.class)
+	if sent := c.fill(); sent != maxInFlight+1 || c.inFlight.first() != emergency.call {
+		t.Errorf("%d were sent, and the first had the priority %v", sent, c.inFlight.first().terms.class)
 	}
 }
 

@@ -26,7 +26,7 @@ func (c *countedContext) AfterFunc(f func()) func() bool {
 // answer has the voter reply to every call that may be sent.
 func (c *throttled) answer(reply string) {
 	for c.fill(); c.inFlight.len > 0; {
-		c.inFlight.remove(c.inFlight.first).take(&arrival{reply: []byte(reply)}, new(turn))
+		c.inFlight.pop().take(&arrival{reply: []byte(reply)}, new(turn))
 	}
 }
 
@@ -74,7 +74,7 @@ func TestAPipelinesCallsAreRepeatedWithNoGoroutineAndStayInDoubt(t *testing.T) {
 	p.Get(ctx, 1, "k")
 	send := func() {
 		c.fill()
-		for call := c.inFlight.first; call != nil; call = call.next {
+		for call := range c.inFlight.all() {
 			call.sent, call.via = true, c.conn
 		}
 	}
@@ -84,7 +84,7 @@ func TestAPipelinesCallsAreRepeatedWithNoGoroutineAndStayInDoubt(t *testing.T) {
 		t.Fatalf("%d calls were queued again as their connection ended", g.queue.len)
 	}
 	for send(); c.inFlight.len > 0; {
-		c.inFlight.remove(c.inFlight.first).take(&arrival{err: shed, verdict: notApplied}, new(turn))
+		c.inFlight.pop().take(&arrival{err: shed, verdict: notApplied}, new(turn))
 	}
 	if g.queue.len != 2 || g.queue.first.attempts != 3 {
 		t.Fatalf("%d calls were queued again as they were refused", g.queue.len)
@@ -108,7 +108,7 @@ func TestTheReplyToAnAbandonedCallIsNotKept(t *testing.T) {
 	ctx, end := context.WithCancel(t.Context())
 	p.Touch(ctx, 0, "k", 1, Forever)
 	c.fill()
-	call := c.inFlight.first
+	call := c.inFlight.first()
 	call.replyBuffer = nil
 	end()
 	<-p.Ready()

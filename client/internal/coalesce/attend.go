@@ -1,6 +1,10 @@
 package coalesce
 
-import "sync"
+import (
+	"sync"
+
+	"example.com/muster/internal/store/cacheline"
+)
 
 // An Attendant is a goroutine that reads the input of some connections itself, because it is the one that wants most of it.
 // What it has written and what it reads then stay in one core's cache, and no other goroutine is woken.
@@ -36,6 +40,9 @@ func (a *Attendant) Read() {
 	a.mu.Lock()
 	a.offered, a.taken = a.taken[:0], a.offered
 	a.mu.Unlock()
+	for _, r := range a.taken {
+		cacheline.Prefetch(r)
+	}
 	for _, r := range a.taken {
 		r.accept(a)
 	}

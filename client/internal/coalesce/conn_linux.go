@@ -29,7 +29,8 @@ type conn struct {
 	drained bool
 	// ending is set once the other side has finished, after which no more events come.
 	ending  atomic.Bool
-	reader  atomic.Pointer[reader] // nil until Serve
+	reader  atomic.Pointer[reader] // nil until Serve, and then served
+	served  reader
 	output  output
 	wroteAt time.Time
 }

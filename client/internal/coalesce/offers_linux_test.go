@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/store/cacheline"
 )
 
 func TestInputIsReadWhetherOrNotItsAttendantComes(t *testing.T) {
@@ -12,7 +14,7 @@ func TestInputIsReadWhetherOrNotItsAttendantComes(t *testing.T) {
 	near, far := pair(t, p)
 	go io.Copy(far, far)
 	wake, echoes := make(chan struct{}, 1), make(chan *Attendant, 1)
-	go Serve(near, func(by *Attendant) error {
+	go Serve(near, cacheline.Footprint{}, func(by *Attendant) error {
 		n, err := near.Read(make([]byte, 8))
 		if n > 0 {
 			echoes <- by

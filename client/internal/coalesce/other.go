@@ -5,6 +5,8 @@ package coalesce
 import (
 	"net"
 	"time"
+
+	"example.com/muster/internal/store/cacheline"
 )
 
 // Poller leaves connections to Go's network poller.
@@ -52,7 +54,7 @@ func (*Poller) Close() {}
 func HasEnded(net.Conn) bool { return false }
 
 // Serve calls take until it fails.
-func Serve(_ net.Conn, take func(*Attendant) error) error { return repeat(take) }
+func Serve(_ net.Conn, _ cacheline.Footprint, take func(*Attendant) error) error { return repeat(take) }
 
 // Gather cannot.
 func Gather(net.Conn) bool { return false }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/store/cacheline"
 )
 
 // Waking a goroutine often wakes a thread, which costs ten times as much as reading a reply. So the
@@ -16,8 +18,9 @@ const shortRead, shortReadsInTurn = 16 << 10, 16
 // A reader takes a connection's input, on the goroutine of the Poller, of Serve or of an Attendant.
 type reader struct {
 	take  func(by *Attendant) error
-	turn  chan struct{} // wakes Serve
-	heavy atomic.Bool   // the last input was not short
+	turn  chan struct{}       // wakes Serve
+	uses  cacheline.Footprint // what take does
+	heavy atomic.Bool         // the last input was not short
 
 	attendant    atomic.Pointer[Attendant]
 	busy         atomic.Bool  // see Attend
@@ -31,12 +34,14 @@ type reader struct {
 // Serve calls take whenever nc may have input, one call at a time, and returns its first error. Take must read from
 // nc, return any error of that, and wait for nothing else. Such reads fail with a temporary error in place of waiting.
 // It is told which Attendant calls it, if one does.
-func Serve(nc net.Conn, take func(by *Attendant) error) error {
+func Serve(nc net.Conn, uses cacheline.Footprint, take func(by *Attendant) error) error {
 	c, adopted := nc.(*conn)
 	if !adopted {
 		return repeat(take)
 	}
-	r := &reader{take: take, turn: make(chan struct{}, 1)}
+	r := &c.served
+	r.take, r.turn, r.uses = take, make(chan struct{}, 1), uses
+	r.uses.Add(c.readable)
 	for c.reader.Store(r); ; <-r.turn {
 		r.mu.Lock()
 		r.drain(nil, math.MaxInt)
@@ -50,6 +55,7 @@ func Serve(nc net.Conn, take func(by *Attendant) error) error {
 
 // drain reports whether it has left nothing for Serve to do. r.mu must be held.
 func (r *reader) drain(by *Attendant, quota int) bool {
+	r.uses.Prefetch()
 	for r.quota = quota; r.err == nil; {
 		r.err = r.take(by)
 	}

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/require"
+
+	"example.com/muster/internal/store/cacheline"
 )
 
 // There are more connections than one turn reads, and the longest echoes fill the kernel's buffers.
@@ -30,7 +32,7 @@ func TestServedConnectionsLoseNothing(t *testing.T) {
 		})
 		all.Go(func() {
 			got, buffer := []byte(nil), make([]byte, 4096)
-			err := Serve(near, func(*Attendant) error {
+			err := Serve(near, cacheline.Footprint{}, func(*Attendant) error {
 				n, err := near.Read(buffer)
 				got = append(got, buffer[:n]...)
 				return err
@@ -54,7 +56,7 @@ func TestAFullSocketHoldsUpOnlyAFlushThatMayWaitAndCloseEndsThat(t *testing.T) {
 	}
 	errs := make(chan error)
 	go func() {
-		errs <- Serve(near, func(*Attendant) error { _, err := near.Read(make([]byte, 1)); return err })
+		errs <- Serve(near, cacheline.Footprint{}, func(*Attendant) error { _, err := near.Read(make([]byte, 1)); return err })
 	}()
 	go func() { _, err := Flush(near, true); errs <- err }()
 	near.Close()

@@ -107,6 +107,7 @@ func (b *Bench) addLane(index, part int, hands []popularity, firstConnection, co
 		Aliases: !b.load.Plain, Empty: b.load.NewFleet,
 	})
 	l.mix = mix{load: &b.load, oracle: l.oracle, popular: newDraws(hands[part]), keys: make([]keyUse, keys)}
+	l.mix.anyKey() // whose first is not drawn
 	l.client = b.store.Open(ClientConfig{
 		Group: group, Connections: connections, FirstConnection: firstConnection,
 		Pipeline: b.load.Pipeline, Deadline: b.load.Deadline, Deliver: l.deliver,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/bench/oracle"
+	"example.com/muster/internal/store/cacheline"
 )
 
 // expiryGrace is how long after its deadline a session is expected to be gone.
@@ -19,6 +20,7 @@ type mix struct {
 	load    *Load
 	oracle  *oracle.Oracle
 	popular *draws
+	drawn   int // by anyKey, for its next call
 	keys    []keyUse
 	// The keys to create again: those deleted, and those that will have expired by some time.
 	deleted, expiring queue[vacancy]
@@ -47,7 +49,7 @@ func (m *mix) choose(now time.Duration) (oracle.Kind, int) {
 			return m.change(kind, key)
 		}
 	default:
-		key := rand.IntN(len(m.keys))
+		key := m.anyKey()
 		crowded := kind != oracle.Handover && m.deleted.len()+m.expiring.len() > len(m.keys)/4
 		if !crowded && !m.keys[key].changing && !m.ended(key) {
 			return m.change(kind, key)
@@ -58,6 +60,15 @@ func (m *mix) choose(now time.Duration) (oracle.Kind, int) {
 		return m.change(oracle.Create, key)
 	}
 	return oracle.Update, key
+}
+
+// anyKey returns each with the same chance. It draws one ahead, whose miss of the cache then holds up nothing.
+func (m *mix) anyKey() int {
+	key := m.drawn
+	m.drawn = rand.IntN(len(m.keys))
+	m.oracle.Warm([]int{m.drawn})
+	cacheline.Prefetch(&m.keys[m.drawn])
+	return key
 }
 
 func (m *mix) writeKind() oracle.Kind {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/store/cacheline"
 )
 
 // position orders the states of one key: 2v is the session at version v, and 2v+1 its absence
@@ -64,7 +66,6 @@ type Oracle struct {
 	ring         []Op
 	oldest, next Ticket
 	doubtful     map[uint64]*Op // writes given up with no outcome, by stamp
-	warmth       uint64         // keeps the compiler from dropping Warm
 }
 
 // New returns an oracle that knows nothing yet about its keys.
@@ -139,8 +140,17 @@ func (o *Oracle) isIntact(key int, value []byte) bool {
 // Warm brings what is known of some keys into the cache. Their misses then overlap.
 func (o *Oracle) Warm(keys []int) {
 	for _, key := range keys {
-		h := &o.keys[key]
-		o.warmth += uint64(h.newest.position) + uint64(h.deadline)
+		cacheline.Prefetch(&o.keys[key])
+	}
+}
+
+// Expect is Warm for the operations and keys of some answers that are about to be judged.
+func (o *Oracle) Expect(answers []Answer) {
+	for i := range answers {
+		cacheline.Prefetch(o.Op(answers[i].Ticket))
+	}
+	for i := range answers {
+		cacheline.Prefetch(&o.keys[o.Op(answers[i].Ticket).Key])
 	}
 }
 
@@ -175,6 +185,7 @@ func (o *Oracle) push(op Op) *Op {
 	o.next++
 	slot := o.Op(op.Ticket)
 	*slot = op
+	cacheline.Prefetch(o.Op(o.next + 1))
 	return slot
 }
 

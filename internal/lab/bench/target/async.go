@@ -4,10 +4,12 @@ import (
 	"context"
 	"strconv"
 	"time"
+	"unsafe"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/oracle"
+	"example.com/muster/internal/store/cacheline"
 )
 
 // async is a bench.Client that has a client.Pipeline for each connection. As with goroutines,
@@ -22,9 +24,13 @@ type async struct {
 	sent      int
 	busy      []*client.Pipeline[[]byte] // those with calls pending
 
-	calls  []asked // by tag
-	free   []uint64
-	answer [1]oracle.Answer
+	calls []asked // by tag
+	free  []uint64
+
+	// Outcomes are checked some at a time, so that their misses of the cache overlap. Their values are copied meanwhile.
+	outcomes []client.Outcome[[]byte]
+	values   []byte
+	answers  []oracle.Answer
 }
 
 // asked is what is needed to read a call's outcome.
@@ -73,6 +79,7 @@ func (a *async) Send(r *bench.Request) {
 	if p.Pending() == 0 {
 		a.busy = append(a.busy, p)
 	}
+	cacheline.Prefetch(a.pipelines[a.turn])
 	switch tag, fence := a.tag(asked{r.Ticket, r.Kind, key}), int64(r.Fence); {
 	case r.ByAlias:
 		p.Lookup(ctx, tag, anyAlias(key, r.Life))
@@ -111,6 +118,9 @@ func (a *async) tag(call asked) uint64 {
 
 func (a *async) Flush() {
 	for _, p := range a.busy {
+		cacheline.Prefetch(p)
+	}
+	for _, p := range a.busy {
 		p.Flush()
 	}
 	still := a.busy[:0]
@@ -118,7 +128,7 @@ func (a *async) Flush() {
 		select {
 		case <-p.Ready():
 			for outcome := range p.Outcomes() {
-				a.deliver(&outcome)
+				a.collect(&outcome)
 			}
 		default:
 		}
@@ -127,18 +137,45 @@ func (a *async) Flush() {
 		}
 	}
 	a.busy = still
+	a.deliver()
 }
 
-func (a *async) deliver(o *client.Outcome[[]byte]) {
-	call, answer := a.calls[o.Tag], &a.answer[0]
-	a.free = append(a.free, o.Tag)
-	if call.kind == oracle.Read {
-		*answer = readAnswer(call.key, o.Session, o.Err)
-	} else {
-		*answer = writeAnswer(o.Stamp, o.Err)
+// checkedAtOnce is how many outcomes are.
+const checkedAtOnce = 16
+
+func (a *async) collect(o *client.Outcome[[]byte]) {
+	cacheline.Prefetch(&a.calls[o.Tag])
+	a.values = append(a.values, o.Value...)
+	o.Value = a.values[len(a.values)-len(o.Value):]
+	a.outcomes = append(a.outcomes, *o)
+	if len(a.outcomes) == checkedAtOnce {
+		a.deliver()
 	}
-	answer.Ticket, answer.At = call.ticket, bench.At(o.Ended)
-	a.config.Deliver(a.answer[:])
+}
+
+func (a *async) deliver() {
+	if len(a.outcomes) == 0 {
+		return
+	}
+	for i := range a.outcomes {
+		call := &a.calls[a.outcomes[i].Tag]
+		cacheline.Prefetch(unsafe.StringData(call.key))
+	}
+	for i := range a.outcomes {
+		o := &a.outcomes[i]
+		call := &a.calls[o.Tag]
+		a.free = append(a.free, o.Tag)
+		var answer oracle.Answer
+		if call.kind == oracle.Read {
+			answer = readAnswer(call.key, o.Session, o.Err)
+		} else {
+			answer = writeAnswer(o.Stamp, o.Err)
+		}
+		answer.Ticket, answer.At = call.ticket, bench.At(o.Ended)
+		a.answers = append(a.answers, answer)
+	}
+	a.config.Deliver(a.answers)
+	a.outcomes, a.values, a.answers = a.outcomes[:0], a.values[:0], a.answers[:0]
 }
 
 func (a *async) Close() {
