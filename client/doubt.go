@@ -45,7 +45,7 @@ func (c *Client) noteDoubt(call *call) {
 
 // inheritDoubt makes a call go on where an earlier one with its ID has left off.
 func (c *Client) inheritDoubt(call *call) {
-	if call.ownID != (ownID{}) && c.hadDoubts.Load() {
+	if c.hadDoubts.Load() && call.ownID != (ownID{}) {
 		in, _ := c.doubts.Load(call.ownID)
 		call.doubtedIn, _ = in.(continuity)
 	}

@@ -37,11 +37,13 @@ type pipe struct {
 	pending int
 	warm    bool // it has begun a call since the last Flush
 	turn    turn
+	rhythm  rhythm // spacing.go
 	watcher watcher
 	// attendant reads the replies of the connections on which this pipeline makes most calls.
 	attendant coalesce.Attendant
 	taken     []*task // from ended or its own reading; those before next have been given out
 	next      int
+	foreign   int // how many at the end of taken are from ended
 
 	mu    sync.Mutex
 	ended []*task
@@ -148,7 +150,7 @@ func (p *Pipeline[T]) write(ctx context.Context, tag uint64, call *call, key str
 // If a group's connection is busy and has only just sent, its calls go a little later, with no need of another Flush.
 func (p *Pipeline[T]) Flush() {
 	p.warm = false
-	p.turn.unsent.send(flushGrace)
+	p.turn.unsent.send(p.rhythm.grace(clock()))
 	p.poller.Look()
 }
 
@@ -166,6 +168,7 @@ func (p *Pipeline[T]) Outcomes() iter.Seq[Outcome[T]] {
 		lent := p.takeEnded(scratch[:0])
 		for more := true; more && p.next < len(p.taken); {
 			k := p.taken[p.next]
+			p.prefetch()
 			p.taken[p.next] = nil
 			p.next, p.pending = p.next+1, p.pending-1
 			more = yield(p.conclude(k))
@@ -177,6 +180,23 @@ func (p *Pipeline[T]) Outcomes() iter.Seq[Outcome[T]] {
 		if p.next == len(p.taken) || !lent {
 			idleScratch.Put(scratch)
 		}
+	}
+}
+
+// prefetch is for the tasks after the next, if other goroutines have ended them. Each step needs what the one before has fetched.
+func (p *pipe) prefetch() {
+	const stride = 2
+	coming := p.taken[p.next:]
+	if p.foreign == 0 || len(coming) > p.foreign+3*stride {
+		return
+	}
+	if len(coming) > 3*stride {
+		cacheline.Prefetch(coming[3*stride])
+	}
+	if len(coming) > stride {
+		k := coming[stride]
+		k.call.prefetch()
+		cacheline.PrefetchAll(k.reply[:min(len(k.reply), largestInStock)])
 	}
 }
 
@@ -197,10 +217,10 @@ func (p *pipe) takeEnded(scratch []byte) (lent bool) {
 	lent, p.attendant.Scratch = len(p.attendant.Scratch) > 0, nil
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, k := range p.ended { // which have been on other processors
+	for _, k := range p.ended[:min(len(p.ended), prefetchAhead)] {
 		cacheline.Prefetch(k)
 	}
-	p.taken = append(p.taken, p.ended...)
+	p.taken, p.foreign = append(p.taken, p.ended...), len(p.ended)
 	clear(p.ended)
 	p.ended = p.ended[:0]
 	return lent

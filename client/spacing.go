@@ -19,8 +19,8 @@ const (
 	hurryShare = 2
 	// fullBatch is so many calls that their packet is a small part of their cost.
 	fullBatch = 16
-	// flushGrace is how long a pipeline has to send its calls itself, once they are due.
-	flushGrace = time.Millisecond
+	// longestGrace bounds how long a pipeline has to send its calls itself, once they are due. See rhythm.
+	longestGrace = 3 * time.Millisecond
 )
 
 // A spacing is a connection's part in this. The group's mutex guards it.
@@ -60,7 +60,7 @@ func (c *conn) holds(now, grace time.Duration) bool {
 	g, s := c.group, &c.spacing
 	due := s.due(g.queue.len, c.inFlight.len)
 	if now < due && g.throttles.waiting() == 0 {
-		if at := due + grace; s.alarmAt <= now || at < s.alarmAt {
+		if at := due + grace; s.alarmAt <= now || at < s.alarmAt || s.alarmAt <= due && grace > 0 {
 			s.alarmAt = at
 			g.client.poller.WakeAfter(&s.alarm, at-now, g.wake)
 		}
@@ -78,6 +78,25 @@ func (c *conn) holds(now, grace time.Duration) bool {
 
 // isHolding reports whether the queue waits for its connection's alarm.
 func (g *group) isHolding() bool { return g.conn != nil && g.conn.spacing.alarmAt != 0 }
+
+// isForgotten reports whether the queue has been waiting for a Flush, with no alarm set.
+func (g *group) isForgotten(now time.Duration) bool {
+	return g.flusher != nil && !g.isHolding() && g.queue.len > 0 && now-g.queue.first.began > longestGrace
+}
+
+// A rhythm is how often a pipeline is flushed. Waking the group's goroutine costs as much as the packet that it sends.
+// So calls that are held are left to a pipeline which keeps coming back, and not to one that may now be waiting for them.
+type rhythm struct{ last, gap time.Duration }
+
+// grace notes a Flush, and returns how long calls that fall due may wait for the next.
+func (r *rhythm) grace(now time.Duration) time.Duration {
+	r.gap += (min(now-r.last, 2*longestGrace) - r.gap) / 4
+	r.last = now
+	if r.gap > longestGrace {
+		return 0
+	}
+	return min(3*r.gap, longestGrace)
+}
 
 func (c *call) isHurried() bool { return c.hurried || c.terms.class == PriorityEmergency }
 
@@ -104,7 +123,11 @@ const maxUnsent = keyspace.HashSlots
 
 // add follows the queueing of a call.
 func (u *unsent) add(g *group) {
-	if g.queue.len != 1 && (g.flusher == u || g.flusher == nil && !g.isHolding()) {
+	switch holding := g.isHolding(); {
+	case g.queue.len == 1:
+	case g.flusher == u, g.flusher == nil && !holding:
+		return
+	case g.flusher != nil && holding && g.queue.len != fullBatch: // that pipeline has the connection in its cache, and is about to come back
 		return
 	}
 	g.flusher = u

@@ -27,3 +27,33 @@ func TestOnlyABusyConnectionToASlowLeaderHoldsItsCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPipelineThatKeepsComingBackIsWaitedFor(t *testing.T) {
+	var r rhythm
+	now := time.Hour
+	after := func(gap time.Duration, flushes int) (grace time.Duration) {
+		for range flushes {
+			now += gap
+			grace = r.grace(now)
+		}
+		return grace
+	}
+	if grace := after(time.Millisecond, 20); grace < 2*time.Millisecond || grace > longestGrace {
+		t.Errorf("one that comes each millisecond has %v", grace)
+	}
+	if grace := after(10*time.Millisecond, 3); grace != 0 {
+		t.Errorf("one that waits for its replies has %v", grace)
+	}
+}
+
+func TestTheWatchdogSendsOnlyWhatAPipelineHasForgotten(t *testing.T) {
+	c := newThrottled()
+	g := c.group
+	g.conn, g.flusher = c.conn, new(unsent)
+	c.offer(t.Context(), 1)
+	young, old := g.isForgotten(time.Millisecond), g.isForgotten(watchEvery)
+	c.spacing.alarmAt = time.Hour
+	if held := g.isForgotten(watchEvery); young || !old || held {
+		t.Errorf("it sends a new call: %t; an old one: %t; one that has an alarm: %t", young, old, held)
+	}
+}

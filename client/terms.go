@@ -46,7 +46,7 @@ func (c *Client) termsOf(ctx context.Context, call *call) (t terms) {
 	if t.claimed == priority.Auto {
 		t.class = PriorityExisting
 		for _, beginning := range beginnings {
-			if bytes.HasPrefix(call.body, beginning) {
+			if call.effect != harmless && bytes.HasPrefix(call.body, beginning) {
 				t.class = PriorityNew
 			}
 		}

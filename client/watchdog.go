@@ -101,7 +101,7 @@ func (g *group) inspect(expire bool) (down bool) {
 	}
 	g.prolongOutage(now)
 	g.throttles.expire(now)
-	if g.flusher != nil || g.conn != nil && g.conn.released(now) != nil {
+	if g.isForgotten(now) || g.conn != nil && g.conn.released(now) != nil {
 		signal(g.wake)
 	}
 	if l.overdue(len(g.spares.idle) > 0) {

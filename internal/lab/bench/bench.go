@@ -174,6 +174,7 @@ func (b *Bench) Preload(ctx context.Context) error {
 		}
 	}
 	fmt.Fprintf(b.progress, "created %d sessions in %.1fs\n", created, (clock() - began).Seconds())
+	settleHeap()
 	return b.events.subscribe(ctx)
 }
 

@@ -82,6 +82,17 @@ func Header(buf []byte) (kind byte, n int64, length int) {
 	default:
 		return 0, 0, -1
 	}
+	// Most numbers are too short to overflow.
+	for i := 1; i < min(len(buf)-1, 18); i++ {
+		digit := buf[i] - '0'
+		if digit > 9 {
+			if buf[i] == '\r' && buf[i+1] == '\n' {
+				return kind, n, i + 2
+			}
+			break
+		}
+		n = 10*n + int64(digit)
+	}
 	i, sign, greatest := 1, int64(1), uint64(math.MaxInt64)
 	if len(buf) > 1 && buf[1] == '-' {
 		i, sign, greatest = 2, -1, -math.MinInt64
