@@ -168,6 +168,7 @@ and for [each series of runs](runs).
 - [client-failover](client-failover.md): How the Go client finds a new leader
 - [client-hooks](client-hooks.md): Hooks in the Go client
 - [client-integers](client-integers.md): Fences and versions stay plain integers
+- [client-misses](client-misses.md): A client that waits less for memory
 - [client-on-one-thread](client-on-one-thread.md): A client whose calls stay on one thread
 - [client-pipelines](client-pipelines.md): A cheaper Go client, and calls with no goroutine
 - [client-queue](client-queue.md): How many calls the Go client lets queue
