@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"runtime"
 	"strings"
@@ -112,8 +113,8 @@ func (c *conn) footprint() (f cacheline.Footprint) {
 	f.Add(c.socket.raw())
 	f.Add(c.group)
 	f.Add(&c.group.client.losses)
-	if c.socket.Conn != c.socket.raw() {
-		f.AddTLS(c.socket.Conn)
+	if secure, is := c.socket.Conn.(*tls.Conn); is {
+		f.AddTLS(secure)
 	}
 	return f
 }
