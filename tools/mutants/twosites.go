@@ -3,6 +3,9 @@ package main
 const farFile = "protocol/voter/far.go"
 
 var twoSiteMutants = []mutant{
+	{"a follower repeats a note that has its receipt", "TestAFollowerStopsNotingABaseThatCannotRise", []edit{
+		{"protocol/voter/notes.go", "(leads || !ns.cover(ns.reachable(false)))", "true"},
+	}},
 	{"a base passes the far voters", "TestTheWestTakesOverAndLosesNothing", []edit{
 		{farFile, "min(ns.Applied.Index, ns.far.stored)}", "ns.Applied.Index}"},
 	}},

@@ -224,3 +224,24 @@ func TestALeaderThatAloneIsCutFromTheWestYields(t *testing.T) {
 		w.Require("the west follows another", w.Leader() != leader && west[0].Ready())
 	})
 }
+
+// Its receipts would look like those of a leader that is out of sight, so the group would never restart.
+func TestAFollowerStopsNotingABaseThatCannotRise(t *testing.T) {
+	scenario(t, func(w *World) {
+		east, west := inTwoSites(w, 5*ms)
+		leader := w.Leader()
+		followers := slices.DeleteFunc(east, func(p *Process) bool { return p == leader })
+		pause(west...)
+		w.Run(100 * ms)
+		followers[0].Ready() // which awaits a receipt for entries that the west lacks
+		gone := []*Process{leader, followers[1], west[0], west[1]}
+		kill(gone...)
+		w.Run(second)
+		notes := countNotes(w)
+		w.Run(5 * second)
+		w.Require("the witnesses fall quiet", notes[0]+notes[1] == 0)
+		for _, p := range gone {
+			p.Restart()
+		}
+	})
+}
