@@ -3,6 +3,8 @@ package session
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/muster/internal/store/filter"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -28,6 +30,7 @@ type candidates struct {
 type source struct {
 	kind    sourceKind
 	posting posting
+	prefix  prefixHash
 	// set has a bit for each row from first up to last. All later rows are candidates.
 	set         rowSet
 	first, last row
@@ -42,6 +45,7 @@ const (
 	everyRow sourceKind = iota
 	oneRow              // ahead
 	byPosting
+	byPrefix
 	bySet
 )
 
@@ -62,7 +66,7 @@ func (c *candidates) plan(t *table, op *Op, f filter.Filter, from row) {
 	clear(c.nodes)
 	seeks, ranges := 0, 0
 	if tagged := keyspace.ThroughHashTag(op.Key); tagged != nil {
-		c.prefix, seeks = source{kind: byPosting, posting: postingOfPrefix(tagged)}, 1
+		c.prefix, seeks = source{kind: byPrefix, prefix: xxh3.Hash128(tagged)}, 1
 		if len(op.Keys) > 0 && op.sees(tagged) {
 			c.filter = nil // every candidate is then the user's own
 			return
@@ -202,6 +206,9 @@ func (c *candidates) seek(s *source, from row) row {
 		if next, found := s.set.next(from - s.first); found {
 			s.ahead = s.first + next
 		}
+	case byPrefix:
+		c.steps += seekSteps
+		s.ahead = c.table.tags.prefixes.next(s.prefix, from)
 	case byPosting:
 		c.steps += seekSteps
 		c.table.tags.ascend(s.posting.at(from), func(p posting) bool {

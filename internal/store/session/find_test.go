@@ -246,7 +246,7 @@ func TestEntriesFinishTheIndexOfALoadedStore(t *testing.T) {
 	for range 5*1000/postingsPerAdvance + 1 {
 		s.Advance(time.Second)
 	}
-	if x := &s.sessions.tags; x.building || x.tree.Len() != 5000 {
+	if x := &s.sessions.tags; x.building || x.tree.Len() != 4000 || x.prefixes.tree.Len() < 500 {
 		t.Errorf("the index has %d postings", x.tree.Len())
 	}
 }

@@ -78,21 +78,17 @@ func (s *Store) lookup(op *Op, res *Result) Status {
 	if len(op.Labels) > 0 {
 		return s.lookupWhole(op, res)
 	}
-	t, wanted, seen := &s.reservations, postingOfPrefix(op.Key), 0
-	t.tags.ascend(wanted, func(p posting) bool {
-		if p.at(0) != wanted {
-			return false
-		}
+	t, wanted, seen := &s.reservations, xxh3.Hash128(op.Key), 0
+	for at := t.tags.prefixes.next(wanted, 0); at < maxRows; at = t.tags.prefixes.next(wanted, at+1) {
 		var r record
-		r.parse(t.at(p.row()))
+		r.parse(t.at(at))
 		if bytes.HasPrefix(r.value, op.Value) && op.sees(r.value) {
 			res.Page = append(res.Page, r.session(s.now))
 		}
 		seen++
-		return seen <= MaxLookupKeys
-	})
-	if seen > MaxLookupKeys {
-		return TooMany
+		if seen > MaxLookupKeys {
+			return TooMany
+		}
 	}
 	return OK
 }

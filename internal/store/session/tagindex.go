@@ -6,20 +6,18 @@ import (
 
 	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
-
-	"example.com/muster/internal/store/keyspace"
 )
 
 // A tagIndex says which rows of a table may have a tag. It follows from the records and is in no snapshot.
 // It only narrows a search, which checks every record that it names. See journal/search.md.
 //
-// A session has a posting for each value of each tag, and one for its key's hash tag, if there is one.
-// A reservation has one if it is a lookup's.
+// A session has a posting for each value of each tag. A key's place in prefixes counts as one too.
 type tagIndex struct {
-	tree *btree.BTreeG[posting] // nil until the first posting
+	tree     *btree.BTreeG[posting] // nil until the first posting
+	prefixes prefixIndex
 	// postings counts those of all records, whether or not they are in the tree yet.
 	postings int64
-	// While building, the tree has just the rows below builtTo. A store that has been loaded
+	// While building, the trees have just the rows below builtTo. A store that has been loaded
 	// serves at once, and each entry and each search then indexes a few more rows.
 	building bool
 	builtTo  row
@@ -50,12 +48,6 @@ func postingOf(name, value []byte) posting {
 	be.PutUint32(b[25:], uint32(xxh3.Hash(value))<<8)
 	copy(b[3:25], value)
 	return posting{be.Uint64(b[0:]), be.Uint64(b[8:]), be.Uint64(b[16:]), be.Uint64(b[24:])}
-}
-
-// postingOfPrefix is for the beginning of a key. No tag has an empty name.
-func postingOfPrefix(prefix []byte) posting {
-	hash := xxh3.Hash128(prefix).Bytes()
-	return postingOf(nil, hash[:])
 }
 
 func (p posting) at(r row) posting { return posting{p[0], p[1], p[2], p[3]>>32<<32 | uint64(r)} }
@@ -89,13 +81,6 @@ func (t *table) appendPostings(postings []posting, at row, encoded []byte) []pos
 	if encoded == nil {
 		return postings
 	}
-	prefix := keyspace.ThroughHashTag(keyOf(encoded))
-	if t.tally.ofReservations {
-		prefix = keyspace.LookupOf(keyOf(encoded))
-	}
-	if prefix != nil {
-		postings = append(postings, postingOfPrefix(prefix).at(at))
-	}
 	for l := range labelsOf(encoded).All() {
 		if l.Kind == Tag {
 			postings = append(postings, postingOf(l.Name, l.Value).at(at))
@@ -111,14 +96,25 @@ func (t *table) appendPostings(postings []posting, at row, encoded []byte) []pos
 func (t *table) reindex(at row, old, encoded []byte) (added int32) {
 	x := &t.tags
 	x.old, x.new = t.appendPostings(x.old[:0], at, old), t.appendPostings(x.new[:0], at, encoded)
-	x.postings += int64(len(x.new) - len(x.old))
-	if len(x.new) > fewValues {
+	either := encoded
+	if either == nil {
+		either = old
+	}
+	prefix := t.prefixOf(either)
+	had, has := len(x.old)+int(bit(prefix != nil && old != nil)), len(x.new)+int(bit(prefix != nil && encoded != nil))
+	x.postings += int64(has - had)
+	if has > fewValues {
 		t.heldLarge, t.heldManyTags = true, true
 	}
 	if at < x.end() {
 		x.change(x.old, x.new)
+		if prefix != nil && old == nil {
+			x.prefixes.add(prefix, at)
+		} else if prefix != nil && encoded == nil {
+			x.prefixes.remove(prefix, at)
+		}
 	}
-	return int32(len(x.new) - len(x.old))
+	return int32(has - had)
 }
 
 func (x *tagIndex) change(old, postings []posting) {
@@ -173,6 +169,10 @@ func (t *table) buildIndex(postings int) {
 		if x.building {
 			x.new = t.appendPostings(x.new[:0], at, t.at(at))
 			x.change(nil, x.new)
+			if prefix := t.prefixOf(t.at(at)); prefix != nil {
+				x.prefixes.add(prefix, at)
+				postings -= int(bit(len(x.new) > 0))
+			}
 		}
 	}
 }
