@@ -53,6 +53,7 @@ type Governor struct {
 	nextCheck, collectAt time.Duration
 	turnsToSkip          int
 	collecting           atomic.Bool
+	merger               merger
 }
 
 // NewGovernor returns a governor for this process.
@@ -73,6 +74,9 @@ func (g *Governor) Check(now time.Duration) {
 		return
 	}
 	g.nextCheck = now + checkEvery
+	if !g.short {
+		g.merger.check(now)
+	}
 	var offHeap, inUse int64
 	if resident := g.resident(); resident < g.share(calmPercent) {
 		g.turnsToSkip = calmTurns
