@@ -158,6 +158,7 @@ and for [each series of runs](runs).
 - [snapshot-interval](snapshot-interval.md): How often to write a snapshot
 - [standard-load](standard-load.md): The standard load, and the floor
 - [stretching](stretching.md): Stretching rounds on a crowded machine
+- [what-every-copy-pays](what-every-copy-pays.md): What each of the five copies pays for a command
 - [whole-carrier](whole-carrier.md): The whole carrier, with witnesses
 
 ## The Go client

@@ -7,7 +7,7 @@ var sixSlotMutants = []mutant{
 		{"protocol/roster/roster.go", "voters = append(voters, Ballast)", ""},
 	}},
 	{"six slots: a widening adds no ballast", "TestAWitnessIsWidenedWhileItServes", []edit{
-		{"protocol/voter/pump.go", "change.Step == roster.Widen", "false"},
+		{"protocol/voter/apply.go", "change.Step == roster.Widen", "false"},
 	}},
 	{"six slots: a roll call needs all", "TestAFleetComesBackWithoutAnyOneWitnessHost", []edit{
 		{verdictOfSix, "len(v.Chosen)-len(slots) != roster.RollCallSlots", "true"},

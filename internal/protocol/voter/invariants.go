@@ -61,6 +61,7 @@ func (m *member) check() error {
 		holds((m.leader != nil) == (m.leaderID == m.me.RaftID()),
 			"a member has a leader's state exactly when it leads"),
 		holds(m.leader == nil || m.leader.term == m.term, "a leader's state is of the current term"),
+		holds(m.leader == nil || len(m.backlog.messages) == 0, "a leader has no backlog"),
 		holds(m.dir.Own != nil && m.writer.own == m.dir.Own, "a member writes its log in its own subdirectory"),
 		holds(m.maintenance.planned || !m.maintenance.running, "a running task was planned"),
 		holds(m.rounds.unanswered() <= max(m.cfg.Limits.Rounds, int(m.cfg.Limits.Unapplied)) && slices.IsSortedFunc(m.rounds.inFlight, byNumber),

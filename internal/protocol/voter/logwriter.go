@@ -282,6 +282,9 @@ func (w *logWriter) written(batch *write) {
 	}
 }
 
+// isBusy reports whether something that has been stored is not yet durable.
+func (w *logWriter) isBusy() bool { return w.next.dirty || w.writing != nil }
+
 // installing reports whether the log on disk has yet to be replaced by a snapshot.
 func (w *logWriter) installing() bool {
 	return w.next.snapshot != nil || w.writing != nil && w.writing.snapshot != nil
