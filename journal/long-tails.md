@@ -12,7 +12,21 @@ A round that fits in no tail is noted as the base once it has committed. That ad
 
 A note that only named the entry could overlap the commit for nothing. But take a power cut, after which no log has an entry that the record names. In one run it was never committed, and the group must restart by itself.
 In the other it was answered, and the disks have been restored. The bytes are the same, so one of two promises breaks. A note must therefore bring the entry, or follow its commit.
-Bringing it costs the witness five copies, on one loop that all its groups share.
+Bringing it costs the witness a copy for each slot, on one loop that all its groups share.
+
+### A second reading
+
+**The proof holds,** and it shows a little more than it says. When a client is answered, the witness's disks must either have the entry, or have been written after three voters had synced it. These ways round it were tried:
+
+| a note that only names the entry, and | fails because |
+|---|---|
+| is sent once the leader has synced it, or any two voters | Those two may stay dark. The other three must restart by themselves, and look just like three that were restored |
+| is confirmed after the commit, in the witness's memory alone | The power cut erases the confirmation, which leaves the same bytes again |
+| has the founder skip a named entry that no log has | That is the second run, and an answered write is lost unnoticed |
+| brings each of the witness's voters only a part of an erasure code | Four have synced, one of them may be absent, and two unsound. So any one must have it all. Thirds would do if all six had to sync, but then one slow voter stalls every group |
+| has the witness drop the entry from its log once the base has passed it | That saves room, but it has been sent and synced by then |
+
+So the second wait can only be avoided by bringing the entry, and what is left to decide is when that pays.
 
 ## The runs
 
