@@ -84,7 +84,7 @@ func (s *server) quickSync() time.Duration {
 	case s.voter.LeadsSharedWitness():
 		return 0 // notes would wait unread
 	case s.voter.Leads():
-		return max(pace.Interval(s.timing.Pace, s.load.Load, pace.Longest)/2, time.Millisecond)
+		return max(pace.Interval(s.timing.Pace, s.load.Load, 0, pace.Longest)/2, time.Millisecond)
 	}
 	return pace.Longest / 2
 }

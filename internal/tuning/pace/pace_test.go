@@ -11,9 +11,21 @@ func TestTheIntervalGrowsWithTheLoadButNotFarBeyondARound(t *testing.T) {
 	for _, c := range []struct {
 		machine    float64
 		took, want time.Duration
-	}{{0, 5 * ms, ms}, {0.5, 5 * ms, 6 * ms}, {0.75, 7 * ms, 14 * ms}, {1, 10 * ms, Longest}, {1, ms, 2 * ms}} {
-		if got := Interval(6*ms, Load{Machine: c.machine}, c.took); got != c.want {
+	}{{0, 5 * ms, ms}, {0.25, 5 * ms, 4 * ms}, {0.5, 7 * ms, 12 * ms}, {1, 10 * ms, Longest}, {1, ms, 2 * ms}} {
+		if got := Interval(12*ms, Load{Machine: c.machine}, 0, c.took); got != c.want {
 			t.Errorf("at a load of %v, with rounds of %v, the interval is %v, want %v", c.machine, c.took, got, c.want)
+		}
+	}
+}
+
+func TestTheIntervalFallsAsTheRootOfTheRate(t *testing.T) {
+	for operations, want := range map[int]time.Duration{1: 12 * ms, 8: 12 * ms, 32: 6 * ms, 128: 3 * ms} {
+		var p Pacer
+		for now := 4 * ms; now < 400*ms; now += 4 * ms {
+			p.Began(now, State{Operations: operations}, 4*ms)
+		}
+		if got := Interval(12*ms, Load{Machine: 0.5}, p.Rate(), Longest); (got - want).Abs() > ms/100 {
+			t.Errorf("with %d operations every 4 ms, the interval is %v, want %v", operations, got, want)
 		}
 	}
 }
@@ -24,7 +36,7 @@ func TestTheIntervalSettles(t *testing.T) {
 		var load Load
 		var interval, before time.Duration
 		for range 100 {
-			before, interval = interval, Interval(6*ms, load, Longest)
+			before, interval = interval, Interval(12*ms, load, 0, Longest)
 			load = load.Toward(Load{Machine: 0.2 + float64(cost)/float64(interval)}, 250*ms)
 		}
 		if (interval - before).Abs() > interval/100 {

@@ -39,7 +39,7 @@ type Timing struct {
 	// Avoid is how long leadership is not handed to a voter that has been found slow.
 	Avoid time.Duration
 
-	// Pace is the time between rounds on a machine that is half busy. With FixedPace it is that whatever the load.
+	// Pace is the time between a light group's rounds on a machine that is half busy. With FixedPace it is that whatever the load.
 	Pace      time.Duration
 	FixedPace bool
 	// Lag is how long the followers that a quorum does not need may be kept waiting for an entry.
@@ -100,7 +100,7 @@ func Default() Timing {
 		Suspect: 140 * ms, Quick: 54 * ms, Pulse: 18 * ms,
 		Election: 450 * ms, Heartbeat: 50 * ms, Stagger: 30 * ms, Idle: s,
 		Forgive: 10 * s, Settle: 10 * s, Slow: 5 * ms, Avoid: time.Minute,
-		Pace: 6 * ms, Lag: 48 * ms, Hedge: 6 * ms, Hold: s, Round: 3 * s, LogTime: 10 * s, Retention: 3 * s,
+		Pace: 12 * ms, Lag: 48 * ms, Hedge: 6 * ms, Hold: s, Round: 3 * s, LogTime: 10 * s, Retention: 3 * s,
 		Poll: 20 * ms, Retry: 100 * ms, Refused: 2 * s, Unanswered: 10 * s,
 		Silent: 500 * ms, SilentForRebuild: 3 * s, Learner: 10 * s,
 		Survey: 500 * ms, Promise: 2 * s, Deadlock: 10 * s, Note: s, Witness: 30 * s,
