@@ -1,7 +1,7 @@
 # Long tails
 <!-- topic: speed -->
 
-**Chosen:** a note's tail may have 256 KiB, not 64, while the fleet logs under 24 MiB a second. Above that, a large round still waits for its commit and then for a receipt, since that is quicker.
+**Chosen:** a note's tail may have 256 KiB, not 64, while a witness would be sent under 40 MiB a second. Above that, a large round still waits for its commit and then for a receipt, since that is quicker.
 
 ## The problem
 
@@ -39,8 +39,26 @@ These are write p50/p99 in ms, on an idle 32-core machine, in turn, for 4 s each
 | `half`, noise | 136 | **15.3/24, 13.8/22, 13.4/20** | 25.1/49, 17.9/32, 16.5/31 | 19 to 22, then 23 to 27 |
 
 **The guess that a longer tail always helps was wrong again,** as it was [before](aligned-rounds.md). With noise it doubles what the disk writes.
-The limit of 24 MiB lies between the first two rows, and is no more exact than that. The rule that switches between the two was not itself timed.
+The first limit, 24 MiB for the whole fleet, lay between the first two rows. The rule that switches between the two was not itself timed.
 It goes by what is logged, and not by what is noted, which would make it swing. A group knows only its own rate, and takes the others to be like it.
+
+## The carrier
+
+**The guess that the carrier waits for commit and receipt in turn was wrong.** It logs 58 bytes a command, so its rounds have 15 KB, and fit in a short tail. The figures of 3.0 and 3.1 ms were `crowd`'s, with noise.
+But its 49 MB a second were over the first limit. So once four rounds were under way the tail was full, and the second wait then lengthened the very backlog. These are from [later sittings](rounds-by-rate.md#method), with the mean ms until a round is answered.
+
+| row | a witness gets, MB/s | no tails | 64 KiB | 250 KiB |
+|---|--:|---|---|---|
+| twelve groups of JSON at 540,000 a second | 16 | 10.8 | 8.2, 6.7 | 8.0, 6.9 |
+| at 700,000 | 20 | 15.8, in a disturbed window | 13.2, with 17% of rounds in no tail; 8.7 | **9.7, 9.1** |
+| at 670,000, with five cores stolen | 19 | | 24.8, with 42% | **23.1** |
+| `crowd`, noise | 50 | 7.3 | 7.3 | 7.8, for 3 µs more |
+| `half`, noise | 68 | 10.2 | 11.0 | 15.2 |
+
+So the limit now goes by what one witness would be sent, since busy groups share two. It lies between the third row and the fourth, and the carrier can log 70% faster than usual within it.
+
+For noise the second wait stays, since bringing a round of 100 KB takes as long. Its receipt takes 4.2 ms in `crowd`: 1.3 until the witness has the note, in which the leader first applies the entry, and 2.3 for the witness's round, whose small syncs queue behind the group's large ones.
+A note that left before the entry was applied would save about 0.6 ms of 13. It would have to foresee the list, the holdings and the ceilings, so it was not built.
 
 ## Compatibility
 

@@ -71,6 +71,23 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 	})
 }
 
+func TestABusierGroupWaitsLessForItsRounds(t *testing.T) {
+	scenario(t, func(w *World) {
+		a := atRestWithWitnesses(w, 1)[0]
+		a.lag = 2 * ms
+		rounds := func(perMillisecond int) int {
+			notes := countNotes(w)
+			for range perMillisecond {
+				keepBusy(w, a, 300*ms)
+			}
+			w.Run(300 * ms)
+			return notes[0]
+		}
+		light, busy := rounds(1), rounds(18) // too few to fill a round
+		w.Require("it begins far more", busy > light*3/2)
+	})
+}
+
 func TestAClientThatWaitsForEachAnswerIsNotPaced(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Timing.Pace, w.Timing.FixedPace = 500*ms, true
