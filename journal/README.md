@@ -154,6 +154,7 @@ and for [each series of runs](runs).
 - [raft-codec](raft-codec.md): Raft's messages, coded by hand
 - [round-costs](round-costs.md): What a round costs
 - [round-interval](round-interval.md): Rounds that follow the load, and what a witness adds to them
+- [rounds-by-rate](rounds-by-rate.md): An interval that follows the rate, and what else a receipt could gain
 - [rounds](rounds.md): When a round begins, and who is sent it
 - [snapshot-interval](snapshot-interval.md): How often to write a snapshot
 - [standard-load](standard-load.md): The standard load, and the floor

@@ -56,3 +56,8 @@ So CPU is bought only with time. A millisecond of the median buys about 90 µs b
 It also needs a wall clock, a gathering and an exception for large fleets: `forty` had 19.7/33 aligned at 8 ms and 36/119 at 6, against 12.0/23 and 14.6/28. So it was not taken.
 
 Longer rounds cost `ten` almost no time, because fewer notes make a quicker witness: 2.9 ms for 3.5.
+
+## What the longer interval broke
+
+`TestALaggardThatTheQuorumNeedsIsSoonLevel` failed. A voter that the quorum needs got its large budget only 96 ms after the *last* round had begun, and sixteen rounds may begin, one in each interval.
+The old rule had the same fault on a busy machine, where that made 350 ms. The time now runs from when the oldest round in flight became that, whatever piles up behind it.

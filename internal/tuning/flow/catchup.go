@@ -25,8 +25,9 @@ type CatchUp struct {
 	exhausted                         bool
 	laggards                          []*laggard
 	spare                             spare
-	// inFlight is whether rounds were at the start of this turn.
-	inFlight bool
+	// oldest is the number of the first round that was in flight at the start of this turn, or 0. It has been that since oldestAt.
+	oldest   uint64
+	oldestAt time.Duration
 }
 
 // An Account is one receiver's use of the budget.
@@ -55,13 +56,13 @@ func NewCatchUp(cfg *Config, send func(*pb.Message)) *CatchUp {
 	return &CatchUp{cfg: cfg, send: send, spare: newSpare()}
 }
 
-// idleGap is the time without a new round after which idleGrant applies. Rounds in
-// flight may only be slow, because the link is full, so it takes longer to believe that they wait for the laggard.
-func (c *CatchUp) idleGap() time.Duration {
-	if c.inFlight {
-		return 2 * c.cfg.Lag
+// idleAt returns when idleGrant will apply, unless rounds go on. Rounds in flight may only be slow, because the
+// link is full, so it takes longer to believe that they wait for the laggard. New ones that pile up behind them say nothing.
+func (c *CatchUp) idleAt() time.Duration {
+	if c.oldest != 0 {
+		return min(c.roundAt, c.oldestAt) + 2*c.cfg.Lag
 	}
-	return c.cfg.Lag
+	return c.roundAt + c.cfg.Lag
 }
 
 // grant expires unused grants, except those of this turn, which nobody has had a chance to use.
@@ -88,16 +89,19 @@ func (c *CatchUp) Timed(now, took time.Duration) {
 	}
 }
 
-// Refill makes the grant of an idle leader, if that is due. Call it at the start of each turn.
-func (c *CatchUp) Refill(now time.Duration, inFlight bool) {
-	c.exhausted, c.inFlight = false, inFlight
+// Refill makes the grant of an idle leader, if that is due. Call it at the start of each turn, with the number of the oldest round in flight, or 0.
+func (c *CatchUp) Refill(now time.Duration, oldest uint64) {
+	c.exhausted = false
+	if oldest != c.oldest {
+		c.oldest, c.oldestAt = oldest, now
+	}
 	if now >= c.idleGrantAt() {
 		c.nextIdleGrant = now + time.Millisecond
 		c.grant(now, idleGrant)
 	}
 }
 
-func (c *CatchUp) idleGrantAt() time.Duration { return max(c.roundAt+c.idleGap(), c.nextIdleGrant) }
+func (c *CatchUp) idleGrantAt() time.Duration { return max(c.idleAt(), c.nextIdleGrant) }
 
 // Wake returns when more may be sent though no round begins, or 0 if nobody has used up the budget in this turn.
 func (c *CatchUp) Wake() time.Duration {
@@ -110,7 +114,7 @@ func (c *CatchUp) Wake() time.Duration {
 // ChunkBytes returns the size for the next pieces of a snapshot. A round waits for the piece
 // before it, in the leader and on its link, so those between rounds are small. A nil CatchUp has no rounds.
 func (c *CatchUp) ChunkBytes(now time.Duration) int {
-	if c != nil && now < c.roundAt+c.idleGap() {
+	if c != nil && now < c.idleAt() {
 		return 32 << 10
 	}
 	return 256 << 10

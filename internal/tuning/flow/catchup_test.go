@@ -17,7 +17,7 @@ func overLink(carries int, usual func(now time.Duration) time.Duration) (median 
 	var times []time.Duration
 	queued := 0
 	for now := pace; now < 11*time.Second; now += pace {
-		c.Refill(now, true)
+		c.Refill(now, uint64(now))
 		c.RoundBegan(now, round, 1<<30)
 		queued = max(queued-carries, 0)
 		took := usual(now) + pace*time.Duration(queued)/time.Duration(carries)
