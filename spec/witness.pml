@@ -3,6 +3,7 @@
  * This assumes what handoff.pml shows of one era: a leader holds all that its era has committed.
  * It assumes nothing about the voters' disks. A roll call may begin at any moment, from any log that
  * there has ever been, and stops nobody: every leader of every era lives on with a quorum of its own.
+ * So nothing rests on how long a fenced roll call waits.
  * Any number of founders may be between their two Takes. A note may arrive late, twice or never.
  * A lost witness is a record that takes no more steps, and a dropped record goes on answering. */
 

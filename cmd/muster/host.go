@@ -17,6 +17,7 @@ import (
 	"example.com/muster/internal/config/build"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/heirs"
 	"example.com/muster/internal/operate/mounts"
 	"example.com/muster/internal/operate/supervisor"
 	"example.com/muster/internal/operate/upkeep"
@@ -42,6 +43,9 @@ type host struct {
 	latest        atomic.Pointer[fleet.Config]
 	// voters are those to keep running, each with the last fleet.toml that put it here. They belong to follow.
 	voters map[fleet.Voter]*fleet.Config
+	// kept is a copy of their names, for others to read.
+	kept  atomic.Pointer[[]fleet.Voter]
+	heirs *heirs.Keeper
 
 	// These belong to fetch. packetsChecked means that it has once read a whole bundle here.
 	complained     time.Time
@@ -53,6 +57,10 @@ type host struct {
 
 func newHost(name, program string, witnessesOnly bool, f *fleet.Config) *host {
 	h := &host{name: name, program: program, witnessesOnly: witnessesOnly, voters: map[fleet.Voter]*fleet.Config{}, told: map[string]time.Time{}}
+	h.heirs = &heirs.Keeper{Host: name, Say: say, Explain: h.explain, Runs: func(v fleet.Voter) bool { return slices.Contains(*h.kept.Load(), v) }}
+	if !witnessesOnly {
+		h.heirs.Resume(f)
+	}
 	h.adopt(f)
 	return h
 }
@@ -61,6 +69,9 @@ func newHost(name, program string, witnessesOnly bool, f *fleet.Config) *host {
 func (h *host) places(f *fleet.Config, v fleet.Voter) bool {
 	if f.HasVoter(v) != nil || h.witnessesOnly && !witness.Is(v.Group) {
 		return false
+	}
+	if f.HeirOn(v, h.name) != "" {
+		return slices.Contains(h.heirs.Wanted(), v)
 	}
 	return f.HomeOn(v, h.name) != "" || h.name == "" && fleet.IsLoopback(fleet.HostOf(f.Addr(v.Group, v.Slot)))
 }
@@ -78,12 +89,31 @@ func (h *host) adopt(f *fleet.Config) {
 			h.voters[v] = f
 		}
 	}
+	h.kept.Store(new(h.sorted()))
+}
+
+// followHeirs starts and stops the heirs' processes, as their keeper says.
+func (h *host) followHeirs() {
+	f := h.latest.Load()
+	for _, v := range h.heirs.Wanted() {
+		if h.places(f, v) {
+			h.voters[v] = f
+		}
+	}
+	for _, v := range h.heirs.Dismissed() {
+		if !h.places(f, v) {
+			delete(h.voters, v)
+		}
+	}
 }
 
 // follow sends the voters that are to run, whenever they change. It calls restart if the host is a spare that needs one.
 func (h *host) follow(ctx context.Context, changes chan<- []supervisor.Child, restart func()) {
 	var seen fleet.Version
 	var asked time.Time
+	if h.name != "" && !h.witnessesOnly {
+		go h.heirs.Run(ctx, h.latest.Load)
+	}
 	for ticks := time.Tick(followEvery); ; {
 		select {
 		case <-ticks:
@@ -105,11 +135,13 @@ func (h *host) follow(ctx context.Context, changes chan<- []supervisor.Child, re
 				seen = fleet.Version{}
 			}
 		}
+		h.followHeirs()
 		if time.Since(asked) > askEvery {
 			h.release(ctx)
 			asked = time.Now()
 		}
 		if !slices.Equal(h.sorted(), before) {
+			h.kept.Store(new(h.sorted()))
 			seen = fleet.Version{} // a voter that has stopped may be wanted at another port
 			say("fleet.toml has %s now, with %s to run here",
 				admin.Count(h.latest.Load().Groups, "group"), admin.Count(len(h.voters), "voter"))

@@ -55,7 +55,7 @@ type initCmd struct {
 
 	// These go into fleet.toml. [fleet.Settings] says what each choice gains, why it is off and when to make it, and
 	// names its journal entry.
-	RollCall          string `enum:"auto,manual,fenced" default:"auto" help:"Whether a group that lost its majority restarts by itself: ${enum}."`
+	RollCall          string `enum:",auto,manual,fenced" default:"" placeholder:"auto|manual|fenced" help:"Whether a group that lost its majority restarts by itself (default: auto)."`
 	SecondSite        string `enum:",sync,async" default:"" placeholder:"sync|async" help:"Whether a fleet in two zones saves each write in both (default: sync). With async, a zone's loss can lose saved writes."`
 	SupersededStorage string `enum:"refuse,rebuild" default:"refuse" help:"What a voter does on an outdated copy of its disk: ${enum}."`
 	ClientTLS         string `enum:"auto,required,off" default:"auto" help:"TLS for clients: ${enum}. Auto requires it except on loopback."`
@@ -77,6 +77,9 @@ func (c *initCmd) Run() error {
 	}
 	fmt.Printf("Wrote %s to %s: %d voters.\n", f.Name, c.Dir, len(slices.Collect(f.Everyone())))
 	describeWitnesses(f)
+	if len(c.Hosts) > 0 {
+		describeHeirs(cmp.Or(f.Published(), f))
+	}
 	if x := f.Crossing(); x.Exists() {
 		fmt.Printf("The groups have their majority in %s, and each write waits for %s too. If either zone is lost, no write is, but the fleet waits for `muster site lose`.\n", x.First, x.Second)
 	} else if len(fleet.Zones(options.Hosts)) == 2 || len(f.PodZones) > 0 {
@@ -109,6 +112,16 @@ func describeWitnesses(f *fleet.Config) {
 	if f.WitnessesShareHosts() && !f.Local() {
 		fmt.Println("They share the groups' hosts, so keep each host's folder witness/ out of its snapshots.")
 	}
+}
+
+// describeHeirs says how much of a dead host would be replaced unaided.
+func describeHeirs(f *fleet.Config) {
+	heirs, voters := f.CountHeirs(), len(slices.Collect(f.Everyone()))
+	fmt.Printf("%d of those voters have an heir on another host, which takes over after %.0f s of silence.", heirs, f.HealAfter().Seconds())
+	if heirs < voters {
+		fmt.Print(" All would have one if each zone had two hosts for each voter that a group or a witness has there.")
+	}
+	fmt.Println()
 }
 
 // describeSizes says what the data voters need, and why.
@@ -146,6 +159,7 @@ func size(o *fleet.Options, d fleet.Demand) (err error) {
 func (c *initCmd) options() (fleet.Options, error) {
 	o := fleet.Options{
 		Groups: c.Groups, WitnessPairs: c.WitnessPairs, WitnessSlots: c.WitnessSlots, BasePort: c.BasePort, Unbundled: c.Kubernetes != "", AcceptsSharing: c.WitnessesShareHosts, PodZones: c.PodZones,
+		NamesHeirs: len(c.Hosts) > 0,
 		Settings: fleet.Settings{
 			RollCall: c.RollCall, SecondSite: c.SecondSite, SupersededStorage: c.SupersededStorage,
 			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword, MaxStoreMiB: c.MaxStoreMiB, Witnesses: c.Witnesses,

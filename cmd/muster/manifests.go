@@ -86,6 +86,9 @@ func (c *manifestsCmd) Run(f *fleet.Config) error {
 		return errors.New("the scheduled backups would show every session to whoever can read their claim: " +
 			"give --backup-recipient, or accept that with --backup-unencrypted")
 	}
+	if err := f.CheckPodNetwork(); err != nil && c.Network == "pod" {
+		return err
+	}
 	gateways := kube.UDSF{Storages: c.UDSFStorage, Replicas: c.UDSFReplicas, Flags: c.UDSFFlag}
 	if err := cmp.Or(f.Ambiguity(), checkGateways(gateways)); err != nil {
 		return err

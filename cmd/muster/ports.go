@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -34,7 +33,7 @@ func takenPort(f *fleet.Config, voters []fleet.Voter, host string) (string, flee
 
 // portInUse returns one of a voter's three addresses that is in use, or "".
 func portInUse(f *fleet.Config, v fleet.Voter, host string) string {
-	client := cmp.Or(f.HomeOn(v, host), f.Addr(v.Group, v.Slot))
+	client := f.AddrOn(v, host)
 	for _, addr := range []string{client, fleet.PeerAddr(client), fleet.HTTPAddr(client)} {
 		if errors.Is(tryListening(addr), syscall.EADDRINUSE) {
 			return addr

@@ -10,8 +10,8 @@ const (
 	onThePodNetwork   = "Installing on the pod network"
 )
 
-// fenced changes the second of those so that the fleet needs no evidence of death. Its network is then the default.
-var fenced = []string{"muster init", "muster init --roll-call fenced", " --network pod", ""}
+// The second is fenced, and so needs no evidence of death. Its network is then the default. unfenced makes it need some.
+var fenced, unfenced = []string{" --network pod", ""}, []string{"--roll-call fenced", "--roll-call auto"}
 
 func TestFaultsOnTheHostsNetwork(t *testing.T) {
 	onCluster(t, func(s *site) {
@@ -53,7 +53,7 @@ func TestSitesOnTheHostsNetwork(t *testing.T) {
 
 func TestSitesOnThePodNetwork(t *testing.T) {
 	onCluster(t, func(s *site) {
-		s.install(onThePodNetwork)
+		s.install(onThePodNetwork, unfenced...)
 		s.play("cut the power", cutThePowerAndChangeEveryAddress)
 		s.playSites()
 	})

@@ -50,6 +50,9 @@ func (m *machine) signal(s syscall.Signal) {
 // join starts it with an empty disk.
 func (m *machine) join() {
 	m.dir, m.snapshot = filepath.Join(w.dir, m.ip), ""
+	if w.ext4 {
+		m.dir = w.diskAt(m.ip)
+	}
 	must(os.RemoveAll(m.dir))
 	must(os.Mkdir(m.dir, 0o700))
 	m.member.Store(true)

@@ -20,11 +20,16 @@ func everyHost() []string { return distinct(ips(everyVoter())) }
 
 // powerOff ends the hosts' voters with no packet sent. If the hosts have file systems of their own, what was not synced is lost.
 func powerOff(hosts ...string) (powerOn func()) {
-	note("power off: %v", hosts)
 	vs := votersOn(hosts...)
 	for _, v := range vs {
 		v.signal(syscall.SIGSTOP)
 	}
+	return unplug(hosts, func() { kill(vs...) }, func(ip string) { revive(those(vs, func(v *voter) bool { return v.ip() == ip })...) })
+}
+
+// unplug is powerOff for hosts whose processes are frozen. It is told how to end those, and how to start a host's again.
+func unplug(hosts []string, end func(), start func(ip string)) (powerOn func()) {
+	note("power off: %v", hosts)
 	inEach(hosts, func(ip string) {
 		if w.ext4 {
 			const shutDown, withoutFlushing = 0x8004587D, 2 // EXT4_IOC_SHUTDOWN
@@ -32,7 +37,7 @@ func powerOff(hosts ...string) (powerOn func()) {
 		}
 		run("", inside(w.router, "ip", "link", "del", linkOf(w.host(ip)))...)
 	})
-	kill(vs...)
+	end()
 	inEach(hosts, func(ip string) {
 		syscall.Kill(w.host(ip), syscall.SIGKILL)
 		if w.ext4 && !await(20, func() bool { return unix.Unmount(volumeOf(ip), 0) == nil }) {
@@ -46,7 +51,7 @@ func powerOff(hosts ...string) (powerOn func()) {
 			if w.attach(ip, namespace()); w.ext4 {
 				mountVolume(ip)
 			}
-			revive(those(vs, func(v *voter) bool { return v.ip() == ip })...)
+			start(ip)
 		})
 	}
 }

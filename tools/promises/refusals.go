@@ -29,7 +29,7 @@ func (o Order) flag(name string) string {
 // seats reports whether the order may give a slot to the process that answered a probe.
 func (o Order) seats(q Probe) bool {
 	if o.Args[0] == "site" {
-		return o.flag("return") == zoneOf(ipOf(q.Host))
+		return o.flag("return") == zoneOf(ipOf(q.Host)) || o.flag("return") == ipOf(q.Host)
 	}
 	all := slices.Contains(o.Args, "--all")
 	its := o.flag("--group") == strconv.Itoa(q.Group) || o.flag("--witness") == strconv.Itoa(q.Group-firstWitness)

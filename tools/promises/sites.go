@@ -3,14 +3,15 @@ package main
 import (
 	"fmt"
 	"math"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 )
 
-// zoneOf deals the hosts 10.9.0.1 to 10.9.0.9 out to three zones.
-func zoneOf(ip string) string { return fmt.Sprint("zone", (ip[len(ip)-1]-'1')%3) }
+// zoneOf deals the hosts out to three zones, by the last number of their addresses.
+func zoneOf(ip string) string { return fmt.Sprint("zone", (netip.MustParseAddr(ip).As4()[3]-1)%3) }
 
 // sites loses each of three zones in turn, in a way of its own, and takes it back. Its operator runs recover only after the power cut.
 func sites(float64) {

@@ -118,5 +118,8 @@ func wideScenarios() []scenario {
 	}
 	return append(list,
 		storms(scenario{name: "overlaps-six", six: true, stakes: p(9, 12, 19)}, func(seconds float64) { rage(seconds, withPowerCuts, diskOverlaps, noChore) }),
-		storms(scenario{name: "widen", hosts: 5, apart: true, stakes: p(9, 12, 19)}, widen))
+		storms(scenario{name: "widen", hosts: 5, apart: true, stakes: p(9, 12, 19)}, widen),
+		scenario{name: "dead-host-ext4", groups: 4, hosts: 12, zoned: true, shared: true, machines: true, ext4: true, longer: 800, stakes: p(11, 427), run: deadHost},
+		scenario{name: "fenced-addresses-ext4", groups: 2, hosts: 10, ext4: true, flags: fencedFlags, stakes: p(11, 199), run: recreateThree},
+		scenario{name: "fenced-pause", groups: 2, hosts: 10, endsDark: true, flags: fencedFlags, stakes: p(9, 199), run: underLightLoad("pause three voters beside copies", pauseThreeBesideCopies)})
 }

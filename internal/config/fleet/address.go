@@ -144,13 +144,15 @@ func (c *Config) votersByHost() map[string][]Voter {
 // AddrsByHost returns the addresses at which each host may have a voter running, in retired groups too.
 func (c *Config) AddrsByHost() map[string][]string {
 	addrs := map[string][]string{}
-	for _, addr := range c.everyAddr() {
+	for _, addr := range c.everyHome() {
 		addrs[HostOf(addr)] = append(addrs[HostOf(addr)], addr)
 	}
 	return addrs
 }
 
-func (c *Config) everyAddr() []string {
+func (c *Config) everyAddr() []string { return append(c.everyHome(), c.heirAddrs()...) }
+
+func (c *Config) everyHome() []string {
 	return slices.AppendSeq(slices.Concat(slices.Concat(c.Voters, c.WitnessVoters)...), maps.Values(c.SecondHomes))
 }
 

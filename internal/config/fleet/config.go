@@ -91,6 +91,8 @@ type Config struct {
 	AcceptsSharing bool `toml:"-"`
 	// SecondHomes has, by Voter.String, the addresses to which slots are moving. See homes.go.
 	SecondHomes map[string]string `toml:"second_homes"`
+	// Heirs has, by GroupLabel and slot, the addresses that take over from silent voters. See heirs.go.
+	Heirs map[string][]string `toml:"heirs"`
 	// Zones lists each zone's machines. A voter uses it to choose who should lead, and to tell its far voters.
 	Zones map[string][]string `toml:"zones"`
 	// PodZones names the two zones of a fleet on Kubernetes that has no more. See twosites.go.
@@ -100,9 +102,10 @@ type Config struct {
 	// KeyHomes says, by name, which zones lead which hash slots. See keyhomes.go.
 	KeyHomes map[string]KeyHome `toml:"homes"`
 
-	resized     bool // the file has first_groups
-	ambiguities []string
-	nodes       map[string]string // see [Cluster]
+	resized       bool // the file has first_groups
+	choseRollCall bool // it has roll_call
+	ambiguities   []string
+	nodes         map[string]string // see [Cluster]
 }
 
 // Load reads and checks dir/fleet.toml.
@@ -137,6 +140,7 @@ func parseConfig(dir string, text []byte) (*Config, error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
 		return nil, explainTOML(path, err)
 	}
+	c.choseRollCall = c.RollCall != ""
 	c.Settings.fillDefaults()
 	c.ambiguities, c.AcceptsSharing = ambiguitiesOf(text), c.WitnessHosts != nil && len(c.WitnessHosts) == 0
 	c.resized, c.FirstGroups = c.FirstGroups != 0, cmp.Or(c.FirstGroups, len(c.Voters))
@@ -187,7 +191,7 @@ func (c *Config) check() error {
 	if err := c.checkAddresses(); err != nil {
 		return err
 	}
-	return cmp.Or(c.checkPodZones(), c.checkSites(), c.checkKeyHomes(), c.checkSecondHomes())
+	return cmp.Or(c.checkPodZones(), c.checkSites(), c.checkKeyHomes(), c.checkSecondHomes(), c.checkHeirs())
 }
 
 // CheckGroups returns an error unless a fleet can have so many groups.

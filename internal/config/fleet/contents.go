@@ -88,7 +88,7 @@ func pack(dir string, files bundle.Files) (*bundle.Contents, error) {
 		Public: pick(files, publicFiles), Shared: pick(files, sharedFiles), Private: pick(files, privateFiles),
 		Packets: map[string]bundle.Files{noHost: {}},
 	}
-	byHost := c.votersByHost()
+	byHost := c.certifiedByHost()
 	for host, m := range members {
 		if m.Key == nil {
 			continue

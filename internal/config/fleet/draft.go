@@ -125,7 +125,7 @@ func (d *draft) commit(note string) error {
 
 // sign completes the draft, and returns its bundle. That is nil if there is to be none, or no new one.
 func (d *draft) sign(note string) (*bundle.Bundle, error) {
-	if err := cmp.Or(d.guardUsers(), d.issueMissing()); err != nil || !d.bundled {
+	if err := cmp.Or(d.guardUsers(), d.nameHeirs(), d.issueMissing()); err != nil || !d.bundled {
 		return nil, err
 	}
 	formed, err := d.folder.formedWith(d.files[formedFile])
@@ -180,13 +180,13 @@ func (d *draft) keys(changesTrust bool) (s bundle.Signer, err error) {
 	return s, err
 }
 
-// issueMissing gives each host a key, and a certificate for each of its voters and no other.
+// issueMissing gives each host a key, and a certificate for each of its voters and heirs, and no other.
 func (d *draft) issueMissing() error {
 	c, err := d.config()
 	if err != nil {
 		return err
 	}
-	byHost := c.votersByHost()
+	byHost := c.certifiedByHost()
 	if lacking := d.needAuthority(); lacking != nil {
 		return d.checkPlacement(byHost, lacking)
 	}
@@ -236,7 +236,7 @@ func (d *draft) checkPlacement(byHost map[string][]Voter, lacking error) error {
 	if err != nil {
 		return lacking
 	}
-	had := was.votersByHost()
+	had := was.certifiedByHost()
 	for host, voters := range byHost {
 		if slices.ContainsFunc(voters, func(v Voter) bool { return !slices.Contains(had[host], v) }) {
 			return lacking

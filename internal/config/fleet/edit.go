@@ -124,14 +124,19 @@ func (c *Config) edit(text string, next *Config) []byte {
 			lines = slices.Insert(lines, len(lines)-1, line)
 		}
 	}
-	if rest := next.renderCommandsLines(); rest != "" {
-		at := slices.IndexFunc(lines, tableHeader.MatchString)
-		if at < 0 {
-			at = len(lines) - 1
-		}
-		lines = slices.Insert(lines, at, strings.TrimSuffix(rest, "\n"))
+	return []byte(strings.Join(beforeTables(lines, next.renderCommandsLines()), "\n"))
+}
+
+// beforeTables adds some text to the lines that belong to no table. The last of the lines is empty.
+func beforeTables(lines []string, text string) []string {
+	if text == "" {
+		return lines
 	}
-	return []byte(strings.Join(lines, "\n"))
+	at := slices.IndexFunc(lines, tableHeader.MatchString)
+	if at < 0 {
+		at = len(lines) - 1
+	}
+	return slices.Insert(lines, at, strings.TrimSuffix(text, "\n"))
 }
 
 // zonePrefix is what a zone's name needs before it at the end of the file.

@@ -201,7 +201,7 @@ func (cr *Credentials) AwaitingRestart() (names []string) {
 	now := cmp.Or(f.settings, &cr.fleet.Settings).byName()
 	f.mu.Unlock()
 	for name, was := range cr.fleet.Settings.byName() {
-		if was != now[name] && name != "unmarked_writes" && name != "witnesses" && name != "roll_call" && name != "second_site" {
+		if was != now[name] && !slices.Contains([]string{"unmarked_writes", "witnesses", "roll_call", "second_site", "heal_after_seconds"}, name) {
 			names = append(names, name)
 		}
 	}

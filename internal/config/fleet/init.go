@@ -43,6 +43,8 @@ type Options struct {
 	Settings
 	// Unbundled is for a fleet whose files reach its voters in some other way, as on Kubernetes.
 	Unbundled bool
+	// NamesHeirs has the fleet name heirs wherever it has hosts to spare, now or later.
+	NamesHeirs bool
 	// Unenrolled leaves out the witnesses, as releases before them did. No command sets it: it is for tests of upgrades.
 	Unenrolled bool
 }
@@ -80,7 +82,11 @@ func (o Options) Draft(dir string) (*Config, error) {
 		Dir: dir, Format: format, Name: "fleet-" + strings.ToLower(rand.Text()[:nameEntropy]),
 		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters, WitnessVoters: o.WitnessVoters, PodZones: o.PodZones,
 	}
+	c.choseRollCall = o.RollCall != "" || !c.runsInPods()
 	c.Settings.fillDefaults()
+	if o.NamesHeirs {
+		c.Heirs = map[string][]string{}
+	}
 	shape := o.WitnessShape()
 	if len(o.Hosts) == 0 {
 		o.Hosts = []Host{{Name: DefaultHost}}
@@ -126,7 +132,7 @@ groups = %d
 
 # "auto": a group that lost its majority restarts by itself once all five slots
 # answer and the evidence is clear. "manual": only on "muster recover".
-roll_call = %q
+%s
 
 # What a voter does on an old backup or an outdated copy of its slot's disk.
 # "refuse": wait for "muster replace". "rebuild": treat the disk as empty.
@@ -176,15 +182,19 @@ func optional[T int64 | string](name string, value, usual T) string {
 // comments and the row for each group.
 func (c *Config) render() []byte {
 	var b bytes.Buffer
+	rollCall := fmt.Sprintf("roll_call = %q", c.RollCall)
+	if !c.choseRollCall {
+		rollCall = "# " + rollCall
+	}
 	fmt.Fprintf(&b, configText, c.Format, c.Name, c.Groups,
-		c.RollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB,
+		rollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB,
 		optional("round_interval_ms", c.RoundIntervalMS, defaultRoundIntervalMS),
 		optional("suspect_after_ms", c.SuspectAfterMS, defaultSuspectAfterMS),
 		optional("id_window_seconds", c.IDWindowSeconds, defaultIDWindowSeconds))
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderWitnesses() + c.renderVolume() + c.renderEventBuffer() + c.renderTwoSites() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines())
+	b.WriteString("]\n" + c.renderWitnesses() + c.renderVolume() + c.renderHealAfter() + c.renderEventBuffer() + c.renderTwoSites() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines() + c.renderHeirs())
 	return b.Bytes()
 }
 
@@ -204,6 +214,14 @@ func (c *Config) renderVolume() string {
 		return ""
 	}
 	return fmt.Sprintf("\n# The size of each voter's volume. Kubernetes refuses a change once the manifests have been applied.\nvolume_gib = %d\n", c.VolumeGiB)
+}
+
+func (c *Config) renderHealAfter() string {
+	if !c.namesHeirs() {
+		return ""
+	}
+	return "\n# How long a voter must be silent before its heir takes over. It should outlast a reboot.\n" +
+		optional("heal_after_seconds", c.HealAfterSeconds, defaultHealAfterSeconds) + "\n"
 }
 
 func (c *Config) renderUnmarkedWrites() string {

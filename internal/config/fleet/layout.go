@@ -109,12 +109,17 @@ func Place(groups int, hosts []Host, basePort int) [][]string {
 }
 
 // placeAfter adds rows to those of some groups that have been placed, until there
-// are so many groups. With the same hosts, it gives what Place would have given.
-func (x Crossing) placeAfter(placed [][]string, groups int, hosts []Host, basePort int) [][]string {
+// are so many groups. With the same hosts, it gives what Place would have given, but for ports that pass those of some heirs.
+func (x Crossing) placeAfter(placed [][]string, groups int, hosts []Host, basePort int, heirs ...string) [][]string {
 	sites, byName := make([]*site, len(hosts)), map[string]*site{}
 	for i, h := range hosts {
 		sites[i] = &site{Host: h, nextPort: basePort, inCommon: map[*site]int{}, successions: map[*site]int{}}
 		byName[h.Name] = sites[i]
+	}
+	for _, addr := range heirs {
+		if host, port, _ := SplitAddr(addr); byName[host] != nil {
+			byName[host].nextPort = max(byName[host].nextPort, port+PortsPerVoter)
+		}
 	}
 	for group, addrs := range placed {
 		var chosen []*site

@@ -22,6 +22,10 @@ func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 		_, port, _ := SplitAddr(addr)
 		voters[h], ports[h], partner = voters[h]+1, min(ports[h], port-c.BasePort()), append(partner, h)
 	}
+	for _, addr := range c.heirAddrs() {
+		_, port, _ := SplitAddr(addr)
+		ports[hostOf(addr)] = min(ports[hostOf(addr)], port-c.BasePort())
+	}
 	leaders := map[Host]int{}
 	for w, row := range c.WitnessVoters {
 		leaders[hostOf(row[slotOfRank(witness.Group(w), 0)])]++

@@ -60,7 +60,7 @@ func (c *Config) CheckUnedited() error {
 		return err
 	}
 	sameZones := maps.EqualFunc(edited.Zones, published.Zones, slices.Equal)
-	sameRoles := edited.hasWitnessHostsOf(published) && edited.hasKeyHomesOf(published)
+	sameRoles := edited.hasWitnessHostsOf(published) && edited.hasKeyHomesOf(published) && edited.hasHeirsOf(published)
 	if !edited.HasHomesOf(published) || !sameZones || !sameRoles || edited.Settings != published.Settings {
 		return fmt.Errorf("%s has an edit that the fleet lacks, so nothing has been changed: "+
 			"`muster apply` checks and publishes it, and `muster pull` puts the fleet's file back", c.path(configFile))
@@ -205,7 +205,7 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 	}
 	delete(edits, configFile)
 	o.Show(Difference{string(before), string(d.files[configFile]), slices.Sorted(maps.Keys(edits)), conflicts})
-	return cmp.Or(err, published.checkEdit(edited), d.checkHosts(published, edited, o.Force),
+	return cmp.Or(err, published.checkEdit(edited), d.checkHosts(published, edited, o.Force), d.checkHeirsEdit(published, edited),
 		published.checkKeyHomesEdit(edited, o.Force), published.checkCrossingEdit(edited, o.Force))
 }
 

@@ -76,7 +76,7 @@ func (c *Config) BasePort() int {
 // Extend returns addresses for a fleet of more groups. Those in service keep theirs, and
 // the rest are placed on the given hosts by the rules of [Place], counting what is there already.
 func (c *Config) Extend(groups int, hosts []Host) [][]string {
-	return c.Crossing().placeAfter(c.Voters[:c.Groups], groups, hosts, c.BasePort())
+	return c.Crossing().placeAfter(c.Voters[:c.Groups], groups, hosts, c.BasePort(), c.heirAddrs()...)
 }
 
 // Resized returns the configuration with a group in service for each row of voters. It

@@ -58,7 +58,7 @@ func TestNewGroupsArePlacedAsInitWouldHave(t *testing.T) {
 func TestAResizeKeepsEverySetting(t *testing.T) {
 	settings := Settings{
 		RollCall: "manual", SupersededStorage: "rebuild", ClientTLS: "off", ClientPassword: "off",
-		MaxStoreMiB: 20, RoundIntervalMS: 7, SuspectAfterMS: 300, IDWindowSeconds: 45, EventBufferMiB: 8, UnmarkedWrites: "allow", Witnesses: 2, VolumeGiB: 3, SecondSite: "async",
+		MaxStoreMiB: 20, RoundIntervalMS: 7, SuspectAfterMS: 300, HealAfterSeconds: 300, IDWindowSeconds: 45, EventBufferMiB: 8, UnmarkedWrites: "allow", Witnesses: 2, VolumeGiB: 3, SecondSite: "async",
 	}
 	for _, field := range reflect.ValueOf(&settings).Elem().Fields() {
 		if field.IsZero() {

@@ -26,6 +26,8 @@ const (
 
 	shortestSuspectAfterMS, defaultSuspectAfterMS, longestSuspectAfterMS = 50, 140, 2000
 
+	shortestHealAfterSeconds, defaultHealAfterSeconds, longestHealAfterSeconds = 1, 600, 365 * 24 * 3600
+
 	largestStoreMiB, largestVolumeGiB = 1 << 20, 1 << 20
 )
 
@@ -53,6 +55,8 @@ type Settings struct {
 	SuspectAfterMS  int64  `toml:"suspect_after_ms"`
 	IDWindowSeconds int64  `toml:"id_window_seconds"`
 	EventBufferMiB  int64  `toml:"event_buffer_mib"`
+	// HealAfterSeconds is how long a voter is silent before its heir takes over. See heirs.go.
+	HealAfterSeconds int64 `toml:"heal_after_seconds"`
 	// With "async", a fleet in two zones is laid out like any other, so a write need not cross between them, and a group outlives
 	// the zone that lacks its majority and its witnesses'. It is off because the other zone's loss can then take saved
 	// writes along. Choose it only for sessions that can be made again. Empty means "sync". See journal/two-sites.md.
@@ -79,8 +83,19 @@ func (s Settings) byName() map[string]any {
 // FencedRollCall reports whether a group restarts beside three voters that are not known to be dead.
 //
 // That saves a `recover` where addresses vanish with their pods. It is off because three copies could then become ready beside
-// three paused originals, though no write would be lost. Turn it on if the network gives no evidence of death. See journal/witness-founding.md.
+// three originals that are paused for a minute, though no write would be lost.
+// Turn it on if the network gives no evidence of death. See journal/witness-founding.md.
 func (c *Config) FencedRollCall() bool { return c.RollCall == "fenced" && !c.LacksThirdSite() }
+
+// CheckPodNetwork returns an error until an operator has chosen what three voters at new addresses are to do, since that is usual there.
+func (c *Config) CheckPodNetwork() error {
+	if c.choseRollCall {
+		return nil
+	}
+	return fmt.Errorf(`on the pods' network, three pods of a group that are made anew look like copies of three that are paused. `+
+		`Add one line to %s: roll_call = "fenced" restarts such a group after a minute, and is recommended; `+
+		`roll_call = "auto" has it wait for `+"`muster recover`", c.path(configFile))
+}
 
 func (s Settings) checkFenced() error {
 	if s.RollCall == "fenced" && s.Witnesses == 0 {
@@ -111,6 +126,11 @@ func (s Settings) SuspectAfter() time.Duration {
 // IDWindow is how long a write's ID is remembered at least.
 func (s Settings) IDWindow() time.Duration {
 	return time.Duration(cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds)) * time.Second
+}
+
+// HealAfter is how long a voter must be silent before its heir claims the slot.
+func (s Settings) HealAfter() time.Duration {
+	return time.Duration(cmp.Or(s.HealAfterSeconds, defaultHealAfterSeconds)) * time.Second
 }
 
 // VoterMemoryMiB is the memory that one voter may come to use, and so the limit to give its container.
@@ -175,6 +195,7 @@ func (s Settings) check() error {
 		between("id_window_seconds", cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds), shortestIDWindowSeconds, longestIDWindowSeconds),
 		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),
 		between("suspect_after_ms", s.SuspectAfter().Milliseconds(), shortestSuspectAfterMS, longestSuspectAfterMS),
+		between("heal_after_seconds", cmp.Or(s.HealAfterSeconds, defaultHealAfterSeconds), shortestHealAfterSeconds, longestHealAfterSeconds),
 		between("witnesses", cmp.Or(s.Witnesses, DefaultWitnesses), 1, witness.MaxList),
 		oneOf("roll_call", s.RollCall, "auto", "manual", "fenced"),
 		s.checkFenced(),

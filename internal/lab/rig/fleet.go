@@ -99,7 +99,7 @@ func New(t T, o Options) *Fleet {
 	t.Helper()
 	f := newFleet(t, o)
 	options := fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut(0, f.Groups), Unbundled: o.Pods, Unenrolled: o.Unenrolled}
-	options.WitnessVoters = f.layOutWitnesses()
+	options.WitnessVoters, options.RollCall = f.layOutWitnesses(), cmp.Or(o.Settings.RollCall, "auto") // the pod network needs a choice
 	config, err := fleet.Init(filepath.Join(o.Root, "fleet"), options)
 	f.must(err)
 	f.open(config)

@@ -287,6 +287,12 @@ func (g *Group) Running() []Process {
 // Answers reports whether any process did.
 func (g *Group) Answers() bool { return len(g.Running()) > 0 }
 
+// IsInherited reports whether a slot's voter is its heir, at an address that is none of its homes.
+func (g *Group) IsInherited(f *fleet.Config, slot int) bool {
+	addr := g.Roster.Seats[slot].Voter.Addr
+	return addr != "" && addr == f.HeirOn(fleet.Voter{Group: g.Number, Slot: slot}, fleet.HostOf(addr))
+}
+
 // Claimants returns the processes that want a slot and do not hold it.
 func (g *Group) Claimants(slot int) []Process {
 	seat := g.Roster.Seats[slot]

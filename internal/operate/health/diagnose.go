@@ -40,6 +40,7 @@ func diagnose(c *admin.Client, g *admin.Group, r *Report, lost map[string]bool) 
 				Command: c.Command("site lose", "%s", p.Zone)}
 		}
 		add(problem)
+		add(heirProblem(c, g, p.Slot))
 		add(certificateProblem(c, p, r.At))
 	}
 	for _, addr := range g.Revoked {
@@ -50,9 +51,11 @@ func diagnose(c *admin.Client, g *admin.Group, r *Report, lost map[string]bool) 
 		}.OrMany("processes run on " + host + ", though it has been removed or revoked"))
 	}
 	for _, p := range g.Others {
-		if c.Config.IsLost(fleet.HostOf(p.Addr)) {
+		if c.Config.IsLost(fleet.HostOf(p.Addr)) || g.IsInherited(c.Config, p.Slot) && p.Addr == c.Config.Addr(g.Number, p.Slot) {
 			continue
-		} else if v := (fleet.Voter{Group: g.Number, Slot: p.Slot}); c.Config.SecondHome(v) == g.Slots[p.Slot].Addr {
+		} else if v := (fleet.Voter{Group: g.Number, Slot: p.Slot}); p.Addr == c.Config.Heir(v) && g.Slots[p.Slot].Serves() {
+			continue // its host is about to stop it
+		} else if c.Config.SecondHome(v) == g.Slots[p.Slot].Addr {
 			add(admin.Problem{
 				What:   fmt.Sprintf("slot %d has moved to %s, and fleet.toml has yet to say so", p.Slot, c.Config.SecondHome(v)),
 				Advice: "If the `muster rebalance` or `muster host remove` has stopped, run it again.",

@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +32,7 @@ func StillNeeded(
 	}
 	needed := map[fleet.Voter]error{}
 	for _, v := range voters {
-		home, occupant := cmp.Or(c.Config.HomeOn(v, host), c.Config.Addr(v.Group, v.Slot)), g.Slots[v.Slot]
+		home, occupant := c.Config.AddrOn(v, host), g.Slots[v.Slot]
 		superseded := occupant.Condition.Serving() && fleet.HostOf(occupant.Status.Self.Addr) != fleet.HostOf(home)
 		stopped := occupant.Addr == home && admin.IsRefused(occupant.Err)
 		standsBy := slices.ContainsFunc(g.Others, func(p admin.Process) bool { return p.Addr == home && p.Status.Standby })

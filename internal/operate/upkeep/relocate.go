@@ -87,7 +87,11 @@ func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[s
 		for _, p := range g.Running() {
 			r.inUse = append(r.inUse, p.Addr)
 		}
-		if err := r.checkMovable(from, g); err != nil {
+		from, err = r.settleHeirs(from, g)
+		if err == nil {
+			err = r.checkMovable(from, g)
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 		for _, p := range g.Slots {
@@ -97,6 +101,22 @@ func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[s
 		}
 	}
 	return from, unfit, ctx.Err()
+}
+
+// settleHeirs makes a home of each heir that has taken over, if hosts are being given up. Other plans would misjudge where the voters are.
+func (r *Relocator) settleHeirs(from *fleet.Config, g *admin.Group) (*fleet.Config, error) {
+	for slot := range g.Slots {
+		v := fleet.Voter{Group: g.Number, Slot: slot}
+		switch home := fleet.HostOf(from.Addr(v.Group, slot)); {
+		case !g.IsInherited(from, slot):
+		case r.Gone || slices.Contains(r.Leaving, home):
+			from = from.WithSecondHomeAt(v, from.Heir(v)).Arrived(v)
+		default:
+			return nil, fmt.Errorf("%v has passed from %s to its heir. Once that host is back, run `%s`; or if it is gone for good, run `%s`",
+				v, home, r.Command("site return", "%s", home), r.Command("host remove", "%s --gone", home))
+		}
+	}
+	return from, nil
 }
 
 // checkMovable returns an error if a slot that is not moving does not serve, unless dead hosts are being mended.
@@ -362,7 +382,7 @@ func (r *Relocator) checkHeir(g *admin.Group, m fleet.Relocation, addr string) e
 	if all, isFirst := r.arriving.LoadAndDelete(m.To); isFirst {
 		bytes = max(bytes, all.(int64))
 	}
-	return checkRoom(m.Voter, p, bytes)
+	return CheckRoom(m.Voter, p, bytes)
 }
 
 // LeavingAddrs returns the addresses at which the hosts that are leaving may run processes.

@@ -13,15 +13,15 @@ func CheckRoomAt(ctx context.Context, c *admin.Client, v fleet.Voter, addr strin
 	g := c.Look(ctx, v.Group)[0]
 	for _, p := range g.Running() {
 		if p.Addr == addr && p.Status.Standby && g.Latest != nil {
-			return checkRoom(v, p, g.Latest.StoreBytes)
+			return CheckRoom(v, p, g.Latest.StoreBytes)
 		}
 	}
 	return nil
 }
 
-// checkRoom returns an error unless a process's machine can take stores of so many bytes, once in memory and twice on disk.
+// CheckRoom returns an error unless a process's machine can take stores of so many bytes, once in memory and twice on disk.
 // Filling it would also stop the voters that it has.
-func checkRoom(v fleet.Voter, p admin.Process, bytes int64) error {
+func CheckRoom(v fleet.Voter, p admin.Process, bytes int64) error {
 	lacks := func(what string, free, need int64) error {
 		return admin.Permanent(fmt.Errorf("%s has %s of %s free, and needs %s for %v and any others that are to move there: make room there",
 			fleet.HostOf(p.Addr), admin.Size(free), what, admin.Size(need), v))

@@ -73,7 +73,7 @@ func (s *survey) policy() evidence.Policy {
 		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded, Sharing: s.cfg.Sharing,
 		Shape:      roster.ShapeOf(len(s.cfg.Peers)),
 		IsDeadlock: s.outage.IsDeadlock, NeedsRecords: s.needsRecords(), AwaitsOwnDisks: s.outage.AwaitsOwnDisks(),
-		Fenced: s.cfg.FencedRollCall, WaitedForAll: s.outage.WaitedForAll(), IsQuiet: s.outage.IsQuiet,
+		Fenced: s.cfg.FencedRollCall, WaitedForAll: s.outage.WaitedForAll(), IsQuiet: s.outage.IsQuiet, OutlastsPause: s.outage.OutlastsPause,
 	}
 }
 

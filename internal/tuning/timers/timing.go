@@ -74,6 +74,8 @@ type Timing struct {
 	Survey time.Duration
 	// Promise is the same for each later round of a roll call.
 	Promise time.Duration
+	// Pause is how long three voters that may be alive can go without a receipt before a fenced roll call replaces them.
+	Pause time.Duration
 	// Deadlock is how long three live incarnations may go without a leader before a roll call may stop them.
 	Deadlock time.Duration
 	// Note is the longest time between a leader's notes to each of its records.
@@ -103,7 +105,7 @@ func Default() Timing {
 		Pace: 12 * ms, Lag: 48 * ms, Hedge: 6 * ms, Hold: s, Round: 3 * s, LogTime: 10 * s, Retention: 3 * s,
 		Poll: 20 * ms, Retry: 100 * ms, Refused: 2 * s, Unanswered: 10 * s,
 		Silent: 500 * ms, SilentForRebuild: 3 * s, Learner: 10 * s,
-		Survey: 500 * ms, Promise: 2 * s, Deadlock: 10 * s, Note: s, Witness: 30 * s,
+		Survey: 500 * ms, Promise: 2 * s, Pause: time.Minute, Deadlock: 10 * s, Note: s, Witness: 30 * s,
 		Progress: s,
 		Greet:    10 * s, Reprobe: 2 * s, NameCheck: 10 * s, PathCheck: s,
 	}

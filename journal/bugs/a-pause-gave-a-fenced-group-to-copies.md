@@ -1,0 +1,31 @@
+# A pause of seconds gave a fenced group to copies
+
+## How it showed
+Under `roll_call = "fenced"`, three copies beside three paused originals founded an era once the witnesses had given no receipt for 1.5 s. No write was lost, but the copies reported ready, against promise 3, and the originals were then refused.
+A pause of 40 s is an ordinary fault. A reading of the timers found it.
+
+## The cause
+The wait for receipts to stop was meant for an era that is known to have ended. With `fenced` it was also the only wait for one that might be alive.
+
+## The options
+| option | why not |
+|---|---|
+| `fenced` as the default | Three copies beside three paused originals look the same as three pods that were made anew, so any wait lets some copy in |
+| a minute for every fenced roll call | A power cut, after which each voter is shown dead, would take a minute too |
+| a minute by the coordinator's own clock | A pod that is made anew long after the outage began would wait again, and the originals might have served until a moment ago |
+| **a minute with no receipt, only while a quorum is unaccounted for** | chosen |
+| `fenced` for witnesses too | Nothing fences a witness, so a cloned namespace would become a second fleet |
+
+The wait decides only when. `spec/witness.pml` lets a roll call begin at any moment, and the simulator's random runs set the wait to zero.
+A fenced survey now probes the voters that it misses, so that those which are shown dead cost no wait.
+
+`manifests --network pod` refuses a `fleet.toml` with no `roll_call`, and `init --kubernetes` writes none unless it is given one. Every earlier file has the line, so no fleet that exists is refused.
+
+## What it costs
+Nothing for a write. Three pods at new addresses are down for a minute, where it was a few seconds. A witness's election begins that minute again.
+
+The outside check has both cases on real processes under load. In `fenced-addresses-ext4`, three voters that lost power were ready at new addresses after 61.6 s, and the aim was 75. `fenced-pause` bans the copies throughout a pause of 40 s.
+
+With the minute, the copies of `witnessed-copies` and `features-copies` no longer fence their originals, which are cut off for 20 s at most. `fenced-pause` ends with a pause in which they do.
+
+Tests: `TestAFencedGroupOutwaitsAPauseOfFortySeconds`, `TestAFencedGroupWaitsItsMinuteOnlyForVotersThatMayBeAlive` and `TestThePodNetworkNeedsAChoiceOfRollCall`.
