@@ -69,6 +69,7 @@ and for [each series of runs](runs).
 
 ## Hosts and their files
 - [bundle](bundle.md): The fleet's files travel as one signed bundle
+- [heirs](heirs.md): Heirs replace a dead host, with no controller
 - [operators-trial](operators-trial.md): A newcomer runs a fleet from the documents
 - [placement](placement.md): `init` places the voters once, and writes the result down
 - [relocation](relocation.md): Moving voters between hosts

@@ -49,6 +49,15 @@ It holds for five slots too, since a witness can be widened between a survey and
 With the assumption, the search held, in 49,751,020 states and 40 minutes. Most were calls for a term that already had its entry, which can finish only if a handoff lowers some slot's term. So the model now asserts that no such handoff exists (`no_stale_handoff`), and gives those calls up.
 **That leaves 513,927 states and 33 s.** It still finds the counterexample above. The five-slot search fell from 1,747,028 states to 108,624.
 
+## A second reading, and roll calls of both shapes
+Another model read `LOG_HAS_GROWN`, which gives a roll call up once handoffs have twice rebuilt a slot that promised it, and found it sound. Raft allows one change of configuration at a time, so the second seat entry is written after the first has committed, and so after the survey.
+Four of the five other slots store it, so at least three promisers do. One unsound promiser is the slot that is being rebuilt, so at least two of the three are sound, and their logs have grown.
+
+`WIDEN` in `rollcall.pml` now lets roll calls of five and of six overlap a widening. It holds with two terms (6,060 states) and three (1,661,597). Without the rule on logs it fails, so a witness of five does need that.
+
+`widen.pml` had been searched only with three terms, and **lost a write with four.** The fault was the model's. It let three slots elect on any log that was still widening, even one from which the sixth had been seated.
+Such a log has the entry that retires the absent sixth, and Raft sends that with word that the widening is committed, so its holder needs four. The model now has that step, and holds with three terms (1,076,362 states).
+
 ## What it costs
 Four groups on one machine of 32 cores, at 20,000 commands a second, in alternating runs of `measure --fleet 4 load`, without and with `--six-slots`:
 

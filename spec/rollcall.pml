@@ -60,9 +60,20 @@ typedef Slot {
 
 	/* What the slot's own disk holds, whichever process acknowledged it. */
 	byte term;
-	byte last
+	byte last;
+	bool sixth  /* with WIDEN, the slot that is added */
 };
 Slot slot[SLOTS];
+
+/* With WIDEN, six slots begin as five, so that roll calls of both shapes overlap. A term widens its log in one step, which stands
+ * for the entries from the widening to the retiring of the absent sixth. widen.pml has the roll calls between those. */
+#ifdef WIDEN
+byte widened;  /* the set of such logs */
+#define NARROW(entry) (!HAS(widened, entry))
+#else
+#define NARROW(entry) 0
+#endif
+#define COUNTS(n, entry) (!slot[n].sixth || !NARROW(entry))
 
 #define P(s, k)      slot[s].process[k]
 #define EITHER(F, s) (F(P(s, 0)) || F(P(s, 1)))
@@ -74,7 +85,7 @@ bool no_stale_quorum = true;
 bool one_author_a_term = true;
 bool no_stale_handoff = true;
 
-#define SAVED(entry) (stored[entry] == SAVE)
+#define SAVED(entry) (stored[entry] >= SAVE - NARROW(entry))
 
 /* A voter of era v that would still follow a leader from before entry u. A quorum
  * of them could answer a read or a readiness probe, or fork the log. */
@@ -87,7 +98,7 @@ inline check() {
 		:: SAVED(u) ->
 			for (v : u .. TERMS) { require(no_saved_write_is_lost, !SAVED(v) || HAS(log[v], u)) }
 #ifndef LOSS_ONLY
-			for (v : 0 .. u) { require(no_stale_quorum, SLOTS_WITH(HAS_BEHIND) < SAVE) }
+			for (v : 0 .. u) { require(no_stale_quorum, SLOTS_WITH(HAS_BEHIND) < SAVE - NARROW(u)) }
 #endif
 		:: else
 		fi
@@ -109,6 +120,9 @@ inline check() {
 inline write_entry(after, in_era) {
 	require(one_author_a_term, !log[t]);
 	log[t] = log[after] | BIT(t);
+#ifdef WIDEN
+	widened = widened | (HAS(widened, after) << t);
+#endif
 	era[t] = in_era
 }
 
@@ -125,7 +139,7 @@ inline store_entry() {
 	me.last = t;
 	me.unsound = false;
 	slot[s].last = MAX(slot[s].last, t);
-	stored[t] = stored[t] + !SAVED(t)
+	stored[t] = stored[t] + (stored[t] < SAVE)
 }
 
 inline die(who) {
@@ -139,7 +153,7 @@ inline die(who) {
 
 #define GRANTS(p) (p.is == VOTER && era[p.last] == era[me.last] && p.term <= t && p.last <= me.last)
 #define CAN_STAND (me.is == VOTER && me.term < t && MAY_WRITE && !(log[t] && era[t] == era[me.last]))
-#define CAN_WIN   (a < b && s != a && s != b && EITHER(GRANTS, a) && EITHER(GRANTS, b) && (ELECT == 3 || b < c && s != c && EITHER(GRANTS, c)))
+#define CAN_WIN   (a < b && s != a && s != b && EITHER(GRANTS, a) && EITHER(GRANTS, b) && (ELECT == 3 || (NARROW(me.last) -> b == c : b < c) && s != c && EITHER(GRANTS, c)))
 
 inline elect() {
 	printf("a quorum elects a leader for term %d\n", t);
@@ -165,9 +179,9 @@ inline append() {
 #define SEATS(n)     (n != s && EITHER(AT_T, n))
 #define INCUMBENT(p) (p.is == VOTER && era[p.last] == era[t] || p.is == PROMISER && p.term == era[t])
 
-/* The heir takes the place of `me`, so the incumbent is gone from the model:
+/* The claimant takes the place of `me`, so the incumbent is gone from the model:
  * handoff.pml shows that it can do no harm. */
-#define CAN_SEAT (SLOTS_WITH(SEATS) >= SEAT && !INCUMBENT(twin))
+#define CAN_SEAT (SLOTS_WITH(SEATS) >= SEAT - NARROW(t) && !INCUMBENT(twin) && COUNTS(s, t))
 
 inline seat() {
 	printf("other slots seat a claimant in term %d\n", t);
@@ -180,6 +194,15 @@ inline seat() {
 	slot[s].term = t;
 	store_entry()
 }
+
+#ifdef WIDEN
+#define CAN_WIDEN (slot[s].sixth && NARROW(t) && SLOTS_WITH(SEATS) >= SEAT)
+
+inline widen() {
+	printf("term %d widens the witness\n", t);
+	widened = widened | BIT(t)
+}
+#endif
 
 /* A roll call of a witness of six is abandoned if a promiser's log has changed since the survey, which precedes every promise.
  * One seat entry may have been in the logs already. A second is later, and is on four slots, so on a sound promiser. */
@@ -231,6 +254,18 @@ inline promise_unsoundly() {
 	me.unsound = true
 }
 
+/* An heir is an empty process that a timer has started. It comes only by seat(), above. If it could promise,
+ * it would be one more unsound slot, which no operator has counted. */
+#ifdef HEIR_PROMISES
+bool heir_has_promised;
+
+inline promise_as_heir() {
+	printf("an heir promises term %d\n", t);
+	heir_has_promised = true;
+	promise()
+}
+#endif
+
 /* The recheck begins after the last promise, and a promiser never returns
  * once it has gone. So five reports prove that there was one instant at which
  * all five were waiting. This step is that instant. */
@@ -240,9 +275,15 @@ inline promise_unsoundly() {
 #define REPORTS(n) (HAS_PROMISED(n) && EITHER(WAITS, n))
 #endif
 
+#ifdef SIXTH_COUNTS_AT_ONCE
+#define COUNTED(n) REPORTS(n)
+#else
+#define COUNTED(n) (REPORTS(n) && COUNTS(n, best[t]))
+#endif
+
 /* The one assumption: few enough promisers are unsound at that instant. At any
  * other time, any number of slots may be. */
-#define CAN_FOUND (SLOTS_WITH(REPORTS) == ROLL && WAITS(me) && MAY_WRITE && SLOTS_WITH(IS_UNSOUND) <= UNSOUND)
+#define CAN_FOUND (SLOTS_WITH(COUNTED) == ROLL && WAITS(me) && MAY_WRITE && SLOTS_WITH(IS_UNSOUND) <= UNSOUND)
 
 inline found() {
 	printf("era %d is founded on log %d\n", t, best[t]);
@@ -309,6 +350,9 @@ inline step() {
 	if
 	:: d_step { CAN_APPEND -> append() }
 	:: d_step { CAN_SEAT -> seat() }
+#ifdef WIDEN
+	:: d_step { CAN_WIDEN -> widen() }
+#endif
 	:: d_step { CAN_FOUND -> found() }
 	:: d_step { CAN_HEAR_A_STRAY -> hear_a_stray() }
 	:: d_step { CAN_INSTALL -> install() }
@@ -318,7 +362,7 @@ inline step() {
 		select (b : 1 .. TOP);
 #if ELECT == 4
 		if :: a < b && b != s && EITHER(GRANTS, b) :: else -> goto next fi;
-		select (c : 2 .. TOP);
+		select (c : 1 .. TOP);
 #endif
 		if :: d_step { CAN_WIN -> elect() } :: else -> goto next fi
 	:: CAN_PROMISE ->
@@ -326,6 +370,9 @@ inline step() {
 		if
 		:: d_step { a < t && log[a] && CAN_BE_SOUND -> promise_soundly() }
 		:: d_step { a < t && log[a] && CAN_BE_UNSOUND -> promise_unsoundly() }
+#ifdef HEIR_PROMISES
+		:: d_step { a == 0 && !heir_has_promised -> promise_as_heir() }
+#endif
 		:: else -> goto next
 		fi
 	:: else -> goto next
@@ -339,6 +386,10 @@ init {
 
 	d_step {
 		for (u : 0 .. TOP) { P(u, 0).is = VOTER; P(u, 0).term = 1; slot[u].term = 1 }
+#ifdef WIDEN
+		die(P(TOP, 0));
+		slot[TOP].sixth = true;
+#endif
 		log[0] = BIT(0);
 		log[1] = BIT(0) | BIT(1)
 	}

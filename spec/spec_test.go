@@ -68,6 +68,7 @@ var mutants = []mutant{
 
 	{"a roll call of three slots", check{"rollcall", "ROLL=3 UNSOUND=1 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"a roll call of four slots", check{"rollcall", "ROLL=4 LOSS_ONLY"}, "no_saved_write_is_lost"},
+	{"an heir promises", check{"rollcall", "HEIR_PROMISES LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"no recheck", check{"rollcall", "NO_RECHECK TERMS=3 UNSOUND=1 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"the promised term is not inherited", check{"rollcall", "TERM_NOT_INHERITED TERMS=4 UNSOUND=0 LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"the founder is not named", check{"rollcall", "FOUNDER_NOT_NAMED"}, "one_author_a_term"},

@@ -12,7 +12,8 @@
 
 #define FIVE     0
 #define WIDENING 1  /* the sixth slot exists, and nobody has been seated in it */
-#define SIX      2
+#define RETIRING 2  /* the same, and the log retires its absent voter, so whoever has it knows that the widening is committed */
+#define SIX      3
 
 /* As in rollcall.pml, a term names its one entry, and the log that ends with it. */
 byte log[TERMS + 1];
@@ -34,7 +35,7 @@ bool no_saved_write_is_lost = true;
 #define STORERS   SLOTS_WITH(ACKS)
 
 /* While it is widening, a leader may not know that, and go by three of the first five. */
-#define IS_QUORUM(q, e) (shape[e] == SIX -> COUNT(q) >= 4 : COUNT(FIRST(q)) >= 3)
+#define IS_QUORUM(q, e) (shape[e] == SIX -> COUNT(q) >= 4 : COUNT(FIRST(q)) >= 3 + (shape[e] == RETIRING))
 
 inline check() {
 	saved = 0;
@@ -61,7 +62,7 @@ inline find_best() {
 #define CAN_STORE (e <= newest && slot[s].term <= e && slot[s].last < e && (s != SIXTH || shape[e] != FIVE))
 
 /* A seat entry follows a retire that four slots have committed. */
-#define MAY_ADVANCE (shape[best] == FIVE || shape[best] == WIDENING && COUNT(FIRST(STORERS)) >= 4)
+#define MAY_ADVANCE (shape[best] < RETIRING || shape[best] == RETIRING && COUNT(FIRST(STORERS)) >= 4)
 
 #ifdef SIXTH_COUNTS_AT_ONCE
 #define MAY_LEAVE_ONE_OUT (shape[best] != FIVE)
@@ -85,7 +86,7 @@ inline step() {
 		if
 		:: COUNT(q) < 5 && IS_QUORUM(q, best) ->
 			d_step { printf("slots %x elect a leader on log %d\n", q, best); begin_term(); u = best };
-			if :: MAY_ADVANCE -> shape[newest]++ :: true fi
+			if :: MAY_ADVANCE -> shape[newest]++ :: shape[best] == FIVE -> shape[newest] = RETIRING :: true fi
 		:: COUNT(q) == 5 && (q == FIRST(q) || MAY_LEAVE_ONE_OUT) ->
 			d_step { printf("slots %x, all sound, found an era on log %d\n", q, best); begin_term(); skip }
 		:: COUNT(q) == 5 ->
