@@ -43,5 +43,23 @@ With it, no plan of 100 lists a loss, whether the east is destroyed or only cut 
 - A write waits for one round trip between the zones. One that does not fit in a tail of 64 KiB waits for two: the far voter's, and then the note's.
   In one run on six hosts of a shared machine, with 200 writes in turn to each of two groups, the median for 1 KB rose from 2.5 ms to 12.9 with a round trip of 10 ms. For 100 KB it rose from 5.7 to 28.4. Both leaders had moved to the east by then.
 - A leader sends each round to all four followers at once, and not to two. An eastern host has half as many data voters again as a western one, if the zones are of one size.
-- After the west's loss the witnesses have no records, so the plan cannot show that nothing is lost, and clients see a recovery that may have lost writes.
+- After the west's loss the witnesses have no records. If an eastern voter has restarted too, clients see a recovery that may have lost writes.
 - A fleet in one zone or in three pays a few tests of a nil or a zero in each turn, and sends the same bytes: 60 seeds of `make traces` ran exactly as before.
+
+## One command
+The way out of either loss took up to seven commands, and after the west's it counted as a loss: consumers were told of missed events, aliases closed, and IDs in flight got `TOOLATE`.
+`site lose` now shows one plan, and carries it out with one confirmation.
+
+| question | choice | why not otherwise |
+|---|---|---|
+| What is confirmed? | The terms: which zone, and which groups may be doubted. Each recovery is checked against them when its evidence exists | A recover's own plan names boot keys. Those of the stand-ins do not exist yet, and after the west's loss no group can be surveyed until the witnesses have been emptied, which is the step to confirm |
+| What shows that the east has every write? | Each process remembers its last incarnation and the last entry that it synced. Three that the winning log seats *attest* it | Three current disks may all have been restored. Three live voters are gone by then, since a leader resigns when it finds its records missing. A note of the command's own would not outlast an interruption |
+| Why not have the live leader make new records? | | It would spare the roll call, but be a second way to get records, with no pledge of hash slots beside groups that have restarted |
+| Why does `recover` not use that? | Memory cannot show that no later era has begun, and only `site lose` asks for the operator's word on that | A voter that has heard of a later era attests nothing |
+| How many stand-ins come first? | Those that a roll call needs: one for each group without the east, none without the west | With all 124 at once, 40 groups took 43 s, and were put on machines whose room nothing had checked. With 40 they took 31 |
+| How long does a survey wait for the lost zone? | The command names the lost slots, and the survey ends at its least time | In an outage each survey runs out, and any stray answer doubles the next. Single surveys took up to 13 s. Naming the slots took the 31 s to 21 |
+| In how many plans are the groups recovered? | One, if all are ready within 5 s | After the west's loss each plan reads every log. A first plan of 9 groups took as long as one of 40 |
+
+A group with no record used to be left out of `recover --all` until it latched, and was then asked for in `--dead`. It now counts as latched. A host that is down no longer holds a take-over up, if the other far log fits the records.
+
+**A write pays nothing for any of this.** The memory is copied when a process changes its role, and is sent only in answer to an operator's survey.

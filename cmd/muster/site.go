@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/operate/sites"
 )
 
@@ -64,6 +65,8 @@ func (c *siteStatusCmd) Run(ctx context.Context, parent *siteCmd, f *fleet.Confi
 type siteFlags struct {
 	Site    string        `arg:"" name:"zone" help:"A zone, or one host."`
 	Timeout time.Duration `default:"10m" help:"How long to wait for each voter (default: ${default})."`
+
+	confirm string // only lose has the flag
 }
 
 // run carries out one of those commands, and then prints what done says of the fleet.
@@ -75,7 +78,11 @@ func (c *siteFlags) run(
 	if err != nil {
 		return err
 	} else if parent.mustRelay(f) && f.HasWitnesses() {
-		return relaySite(ctx, f, verb, "--timeout="+c.Timeout.String(), "--", c.Site)
+		args := []string{verb, "--timeout=" + c.Timeout.String()}
+		if c.confirm != "" {
+			args = append(args, "--confirm="+c.confirm)
+		}
+		return relaySite(ctx, f, append(args, "--", c.Site)...)
 	}
 	f, err = consult(ctx, f, false)
 	if err != nil {
@@ -88,7 +95,12 @@ func (c *siteFlags) run(
 		fmt.Printf("%5.0f s  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
 	}
 	ctx, platform := platformOf(ctx, f)
-	layout, err := do(&sites.Operator{Platform: platform, Patience: c.Timeout, Report: report, Say: newMover(f, c.Timeout).Say}, ctx, c.Site)
+	o := &sites.Operator{Platform: platform, Patience: c.Timeout, Report: report, Say: newMover(f, c.Timeout).Say, Confirm: c.confirm}
+	o.Recovered = func(ctx context.Context, client *admin.Client, plan *rescue.Plan) {
+		fmt.Printf("%5.0f s  ", time.Since(began).Seconds())
+		(&recoverCmd{All: true, timeoutFlag: timeoutFlag{c.Timeout}}).finishGroups(ctx, client, plan, func() {})
+	}
+	layout, err := do(o, ctx, c.Site)
 	if ctx.Err() != nil {
 		return resume(ctx.Err())
 	} else if err == nil {
@@ -97,27 +109,42 @@ func (c *siteFlags) run(
 	return err
 }
 
-func (c *siteFlags) returnCommand(parent *siteCmd) string {
+// command returns the line that runs a subcommand on the same site.
+func (c *siteFlags) command(parent *siteCmd, verb string) string {
 	if parent.Relayed { // the folder outside has another name
-		return "muster site return " + c.Site
+		return "muster site " + verb + " " + c.Site
 	}
-	return admin.NewClient(fleet.Folder(parent.Dir)).Command("site return", "%s", c.Site)
+	return admin.NewClient(fleet.Folder(parent.Dir)).Command("site "+verb, "%s", c.Site)
 }
 
 type siteDrainCmd struct{ siteFlags }
 
 func (c *siteDrainCmd) Run(ctx context.Context, parent *siteCmd) error {
 	return c.run(ctx, parent, "drain", (*sites.Operator).Drain, func(l *sites.Layout) string {
-		return fmt.Sprintf("%s leads nothing until `%s`. Its voters still vote.\n%s", c.Site, c.returnCommand(parent), l.CostOf(c.Site).Loss())
+		return fmt.Sprintf("%s leads nothing until `%s`. Its voters still vote.\n%s", c.Site, c.command(parent, "return"), l.CostOf(c.Site).Loss())
 	})
 }
 
-type siteLoseCmd struct{ siteFlags }
+type siteLoseCmd struct {
+	siteFlags
+	Confirm string `placeholder:"PLAN" help:"For one of two zones, carry out the plan with this name. Without it the command shows the plan, and changes nothing."`
+}
 
 func (c *siteLoseCmd) Run(ctx context.Context, parent *siteCmd) error {
-	return c.run(ctx, parent, "lose", (*sites.Operator).Lose, func(*sites.Layout) string {
-		return fmt.Sprintf("Every group serves without %s. Once it is back, run `%s`.", c.Site, c.returnCommand(parent))
+	c.confirm = c.Confirm
+	err := c.run(ctx, parent, "lose", (*sites.Operator).Lose, func(*sites.Layout) string {
+		return fmt.Sprintf("Every group serves without %s. Once it is back, run `%s`.", c.Site, c.command(parent, "return"))
 	})
+	plan, unconfirmed := errors.AsType[*sites.TakeOver](err)
+	if !unconfirmed {
+		return err
+	}
+	plan.Print(printer())
+	why := "the groups stay stopped until this plan is confirmed"
+	if c.Confirm != "" {
+		why = "this is not the plan that was confirmed"
+	}
+	return fmt.Errorf("%s. To carry it out:\n  %s --confirm %s", why, c.command(parent, "lose"), plan.ID)
 }
 
 type siteReturnCmd struct{ siteFlags }

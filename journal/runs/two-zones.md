@@ -31,7 +31,7 @@ No run lost a saved write, gave a wrong answer or had two sides serve.
 | `status` passed unpinned pods in two zones, and `site status` named `rebalance`. This was found by reading | A pod did not know its zone | With `--zones prefer` it reads its label. `status`, `site status` and the end of a rollout name `pod_zones` | `TestUnpinnedPodsPassPlacementOnlyWithProof`, `TestPodsThatMayBeInTwoZonesByChanceAreFoundOut` |
 
 ## What is left
-The first [has since been fixed](../bugs/unknown-zones-passed-placement.md). [The known issues](../../docs/known-issues.md) have the others.
+The first [has since been fixed](../bugs/unknown-zones-passed-placement.md). So [have the others](../two-sites.md#one-command).
 - Kubernetes gives pods that label from 1.35, and no cluster was run. On an older one `status` still passes such a fleet. The default manifests do not start in two zones.
   A second model checked the label against Kubernetes' changelog and its page on admission controllers: `PodTopologyLabelsAdmission` is on by default from 1.35, and copies `topology.kubernetes.io/zone`.
   It did not make `status` fail while the zones are unknown. A pod in one zone, or on a node with no label, looks the same, and those are what `--zones prefer` is for. Their `status --wait` would fail for good, and no write would be safer.

@@ -56,7 +56,7 @@ func TestEachOfTwoZonesIsLostBesideWitnessesOfSix(t *testing.T) {
 	playApart(t, twoZones, []string{"east", "east", "west", "west", "west", "west"}, func(s *scene) {
 		for _, zone := range []string{"east", "west"} {
 			s.PowerOff(s.In(zone)...)
-			s.doWithout(zone)
+			s.wantNoLoss(s.doWithout(zone))
 			s.PowerOn(s.In(zone)...)
 			s.bringBack(zone)
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/drilltest"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
@@ -17,31 +18,24 @@ import (
 
 var twoZones = []string{"east", "west", "east", "west", "east", "west"}
 
-// namedRecover finds the arguments of a recover that a command tells the operator to run.
-var namedRecover = regexp.MustCompile("muster recover (?:--dir \\S+ )?(--[^`\n]*)")
-
-// doWithout runs only what the commands name, from `status` on, until the fleet serves without a zone. It returns what they printed.
+// doWithout runs what `status` names, and confirms its one plan. It returns that plan, and what the command then printed.
 func (s *scene) doWithout(zone string) (printed string) {
 	s.t.Helper()
-	s.AwaitStatus("neither of two zones serves alone", "site lose --dir "+s.Config.Dir+" "+zone)
-	for range 6 { // the witnesses come before the groups, which latch one by one, and a plan may lapse
-		out, err := s.Run("site", "lose", zone)
-		printed += out
-		if err == nil {
-			s.awaitVoters(4)
-			return printed
-		}
-		for named := namedRecover.FindStringSubmatch(out); named != nil && !strings.Contains(named[1], "--aliases"); {
-			out, _ = s.Run("recover", strings.Fields(named[1])...)
-			printed += out
-			if strings.Contains(named[1], "--confirm") {
-				break
-			}
-			named = namedRecover.FindStringSubmatch(out)
-		}
-	}
-	s.t.Fatalf("the commands have not ended the loss of %s:\n%s", zone, printed)
+	plan := s.planWithout(zone)
+	printed = plan + s.site("lose", zone, "--confirm", rig.PlanIn(plan))
+	s.awaitVoters(4)
 	return printed
+}
+
+func (s *scene) planWithout(zone string) string {
+	s.t.Helper()
+	s.AwaitStatus("neither of two zones serves alone", "site lose --dir "+s.Config.Dir+" "+zone)
+	plan, err := s.Run("site", "lose", zone)
+	s.Reload()
+	if err == nil || rig.PlanIn(plan) == "" || s.Config.Sites[zone] != fleet.InService {
+		s.t.Fatalf("the command has offered no plan, or has gone ahead without one:\n%s", plan)
+	}
+	return plan
 }
 
 func (s *scene) bringBack(zone string) {
@@ -59,10 +53,7 @@ func TestEachOfTwoZonesIsDestroyedInTurnAndNothingIsLost(t *testing.T) {
 					s.must(os.Rename(filepath.Join(s.Dir(host), disks), filepath.Join(s.EmptyDir(), disks)))
 				}
 			}
-			printed := s.doWithout(zone)
-			if zone == "east" {
-				s.wantNoLossListed(printed)
-			}
+			s.wantNoLoss(s.doWithout(zone))
 			s.PowerOn(s.In(zone)...)
 			s.bringBack(zone)
 		}
@@ -74,7 +65,7 @@ func TestEachOfTwoZonesReturnsOnItsOwnDisksAfterTheOtherHasGoneOn(t *testing.T) 
 	play(t, 2, twoZones, func(s *scene) {
 		for _, zone := range []string{"west", "east"} {
 			s.PowerOff(s.In(zone)...)
-			s.doWithout(zone)
+			s.wantNoLoss(s.doWithout(zone))
 			s.PowerOn(s.In(zone)...)
 			s.bringBack(zone)
 		}
@@ -90,7 +81,7 @@ func TestTheSecondOfTwoZonesIsLostWhileAHostOfTheFirstRestarts(t *testing.T) {
 		}
 		s.PowerOff(append([]string{restarted}, s.In("west")...)...)
 		s.PowerOn(restarted)
-		s.doWithout("west")
+		s.must(rig.Says(s.doWithout("west"), "Not proved", "aliases"))
 		s.PowerOn(s.In("west")...)
 		s.bringBack("west")
 	})
@@ -130,15 +121,16 @@ func TestStatusLeadsTheLastReleasesFleetInTwoZonesToTheCrossing(t *testing.T) {
 			s.wantAsDeployed()
 			s.site("status")
 			s.PowerOff(s.In(s.Config.Crossing().First)...)
-			s.wantNoLossListed(s.doWithout(s.Config.Crossing().First))
+			s.wantNoLoss(s.doWithout(s.Config.Crossing().First))
 		})
 	})
 }
 
-func (s *scene) wantNoLossListed(printed string) {
+// wantNoLoss insists that a take-over's plan has listed none, and that no client has been told of one.
+func (s *scene) wantNoLoss(printed string) {
 	s.t.Helper()
-	if plans := strings.Count(printed, "Could be lost: "); plans == 0 || plans != strings.Count(printed, "Could be lost: nothing") {
-		s.t.Errorf("there is no plan, or one lists a loss:\n%s", printed)
+	if !strings.Contains(printed, "Could be lost: nothing") || strings.Contains(printed, "Not proved") || strings.Contains(printed, "aliases") {
+		s.t.Errorf("there is no plan, or it lists a loss:\n%s", printed)
 	}
 }
 
@@ -182,7 +174,7 @@ func (s *scene) doWhatStatusNames() {
 func TestTheFirstOfTwoZonesIsFencedWhileItRunsAndReturns(t *testing.T) {
 	play(t, 2, twoZones, func(s *scene) {
 		s.must(s.Network.Unplug(s.In("east")...))
-		s.wantNoLossListed(s.doWithout("east"))
+		s.wantNoLoss(s.doWithout("east"))
 		s.must(s.Network.Plug(s.In("east")...))
 		s.bringBack("east")
 	})

@@ -1,6 +1,6 @@
 package main
 
-const farFile = "protocol/voter/far.go"
+const farFile, attestFile = "protocol/voter/far.go", "protocol/evidence/attest.go"
 
 var twoSiteMutants = []mutant{
 	{"a follower repeats a note that has its receipt", "TestAFollowerStopsNotingABaseThatCannotRise", []edit{
@@ -23,6 +23,24 @@ var twoSiteMutants = []mutant{
 	}},
 	{"a leader that is cut from the far site stays", "TestALeaderThatAloneIsCutFromTheWestYields", []edit{
 		{farFile, "if l.missesFarSite() && ", "if false && "},
+	}},
+	{"two voters attest a log", "TestOnlyThreeVotersThatRememberAttestALog", []edit{
+		{attestFile, "Commits(len(slotsOf(voters)))", "Commits(len(slotsOf(voters)) + 1)"},
+	}},
+	{"a voter attests a log that lacks what it stored", "TestOnlyThreeVotersThatRememberAttestALog", []edit{
+		{attestFile, " && log.Last.Compare(r.Memory.Stored) >= 0", ""},
+	}},
+	{"a voter that has been fenced attests a log", "TestVotersThatKnowOfALaterEraAttestNothing", []edit{
+		{"protocol/voter/promise.go", "if m.notes.succeeded || slices.ContainsFunc(m.notes.cursors, isTaken) {", "if false && slices.ContainsFunc(m.notes.cursors, isTaken) {"},
+	}},
+	{"an attested recover refuses the IDs that it has kept", "TestTheEastGoesOnWithNoRecordAndLosesNothing", []edit{
+		{"operate/rescue/horizon.go", " && !g.Attested", ""},
+	}},
+	{"a survey waits for a lost site", "TestAnOperatorsSurveyDoesNotWaitForALostSite", []edit{
+		{"protocol/voter/survey.go", "return len(s.lost) > 0 &&", "return false &&"},
+	}},
+	{"a take-over goes on from two disks and no record", "operate/sites.TestATakeOverLosesNoMoreThanItsPlanSaid", []edit{
+		{"operate/sites/takeover.go", " || !hasThreeDisks(part.Survey)", ""},
 	}},
 	{"a stand-in uncrosses a witness", "operate/sites.TestAStandInKeepsTheCrossing", []edit{
 		{"operate/sites/standins.go", "p.Crossing.Has(home) && ", "false && "},

@@ -209,7 +209,9 @@ func TestALateBusyLeaderLetsNoRollCallBegin(t *testing.T) {
 		w.Isolate(e)
 		w.Run(w.Timing.Election / 2)
 		serving := false
-		e.input(func(now time.Duration) { e.voter.Plan(now, "", func(p orders.Plan, _ error) { serving = p.Serving }) })
+		e.input(func(now time.Duration) {
+			e.voter.Plan(now, "", nil, func(p orders.Plan, _ error) { serving = p.Serving })
+		})
 		w.Require("it still tells a survey that it has a leader", w.Within(20*ms, func() bool { return serving }))
 	})
 }

@@ -116,7 +116,7 @@ func (r *referee) confirmed(o *orders.Order) {
 	if ward := r.world.ward; ward != nil && ward.fleet == nil && o.Kind == orders.Recover && !o.Lossless {
 		ward.note("operator", "witness: loses its records")
 	}
-	if r.world.witnessed() && (o.Restores() || o.Kind == orders.Recover && (!o.Records.Vouch() || r.world.tally[witnessRolledBack] > 0)) {
+	if r.world.witnessed() && (o.Restores() || o.Kind == orders.Recover && (!o.Records.Vouch() && !(r.world.unrivalled && o.Lossless) || r.world.tally[witnessRolledBack] > 0)) {
 		r.lossy[o.Ballot.Term] = r.planned[o.Ballot.Term]
 	}
 }

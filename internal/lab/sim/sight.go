@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -94,8 +95,10 @@ func (w *World) Survey(p *Process, then func(orders.Plan)) { w.SurveySide(p, "",
 // SurveySide is Survey with --side.
 func (w *World) SurveySide(p *Process, side string, then func(orders.Plan)) {
 	p.input(func(now time.Duration) {
-		p.voter.Plan(now, side, func(plan orders.Plan, err error) {
+		shown := maps.Clone(w.referee.shown)
+		p.voter.Plan(now, side, w.lostSlots, func(plan orders.Plan, err error) {
 			if err == nil && !p.dead {
+				w.referee.checkAttested(&plan, shown)
 				w.After(w.latency(), func() { then(plan) })
 			}
 		})

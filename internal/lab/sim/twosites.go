@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -56,6 +58,14 @@ func (r *referee) checkFarBase(p *Process, base witness.Position) {
 		stored = bytes.Contains(r.keys[r.started[leader]].synced, r.entries[entryOfEra{base.Founding.Era, base.Index}].data)
 	}
 	r.require(stored, "near-base", "%v notes %v as its base, which no western voter has stored", p, base)
+}
+
+// checkAttested requires that a log which its voters attest has all that its era had shown when the survey began.
+func (r *referee) checkAttested(survey *orders.Plan, shown map[uint64]witness.Position) {
+	if survey.Attested {
+		last, at := survey.Slots[survey.Winner].Last, shown[survey.Lineage[len(survey.Lineage)-1].Era]
+		r.require(last.Compare(storage.EntryID{Term: at.Term, Index: at.Index}) >= 0, "false-attestation", "a log that ends at %v is attested, and %v has been shown", last, at)
+	}
 }
 
 // awaitsFarDisk reports whether p is western, and its leader would refuse it, but for want of a far voter can get no receipt for that.

@@ -245,3 +245,24 @@ func TestAFollowerStopsNotingABaseThatCannotRise(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOperatorsSurveyDoesNotWaitForALostSite(t *testing.T) {
+	play(t, scriptSeeds(), func(w *World) {
+		east, west := inTwoSites(w, 400*ms)
+		pause(east...)
+		for range 6 { // each late answer doubles the wait
+			w.Run(2 * second)
+			west[1].Pause()
+			w.Run(12 * second)
+			west[1].Resume()
+		}
+		took := func() time.Duration {
+			began := w.now
+			w.Require("both far voters are heard", len(plan(w, west[0]).Absent()) == len(east))
+			return w.now - began
+		}
+		w.Require("a survey has become long", took() > 3*second)
+		w.lostSlots = []int{0, 1, 2}
+		w.Require("one without the east is short", took() < second)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,7 +50,7 @@ func (c *Client) SurveySide(ctx context.Context, g *Group, side string) (plan or
 			break
 		}
 		var made orders.Plan
-		err = c.Call(ctx, http.MethodPost, p.Addr, surveyPath(side), binfmt.JSON(permit), &made)
+		err = c.Call(ctx, http.MethodPost, p.Addr, c.surveyPath(g, side), binfmt.JSON(permit), &made)
 		if err == nil && made.Group != g.Number {
 			err = fmt.Errorf("%s has made a plan for %s, and not for %s", p.Addr, witness.GroupName(made.Group), witness.GroupName(g.Number))
 		}
@@ -107,9 +108,16 @@ func ForEach[T any](items []T, work func(T) error) error {
 	return errors.Join(errs...)
 }
 
-func surveyPath(side string) string {
+// surveyPath names the slots that are silent at a lost site, so that the survey does not wait long for them.
+func (c *Client) surveyPath(g *Group, side string) string {
+	query := url.Values{}
 	if side != "" {
-		return adminapi.SurveyPath + "?side=" + url.QueryEscape(side)
+		query.Set("side", side)
 	}
-	return adminapi.SurveyPath
+	for slot, p := range g.Slots {
+		if !p.Runs() && c.Config.IsLost(fleet.HostOf(p.Addr)) {
+			query.Add("lost", strconv.Itoa(slot))
+		}
+	}
+	return (&url.URL{Path: adminapi.SurveyPath, RawQuery: query.Encode()}).String()
 }

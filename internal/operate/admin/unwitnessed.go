@@ -38,3 +38,9 @@ func (c *Client) WitnessesAskedBy(g *Group) []int {
 	slices.Sort(asked)
 	return slices.Compact(asked)
 }
+
+// LacksRecord reports whether the group has stopped, and a record of it is lost or in doubt.
+func (g *Group) LacksRecord() bool {
+	return !g.Health.Serving() && !g.IsElecting() &&
+		slices.ContainsFunc(g.Running(), func(p Process) bool { return slices.Contains(p.Status.Doubts, evidence.RecordLost) })
+}

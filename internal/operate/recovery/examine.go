@@ -29,6 +29,16 @@ func Examine(ctx context.Context, c *admin.Client, side string, numbers []int) [
 	return found
 }
 
+// Survey is Examine without the logs.
+func Survey(ctx context.Context, c *admin.Client, numbers []int) []rescue.Finding {
+	found := make([]rescue.Finding, len(numbers))
+	_ = admin.ForEach(numbers, func(number int) error {
+		found[slices.Index(numbers, number)] = survey(ctx, c, number, "")
+		return nil
+	})
+	return found
+}
+
 // ExamineStopped surveys every data group that is latched, or waits for a witness.
 func ExamineStopped(ctx context.Context, c *admin.Client) []rescue.Finding {
 	return Examine(ctx, c, "", numbersOf(c.Look(ctx, c.EveryGroup()...), isStopped))

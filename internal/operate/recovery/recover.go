@@ -31,6 +31,8 @@ type Choices struct {
 	Salvaged Salvages
 	// Copies names those that are to win.
 	Copies []string
+	// Unrivalled is as in [rescue.Evidence].
+	Unrivalled bool
 }
 
 // OperatorOf returns what package rescue needs of a client's folder.
@@ -49,7 +51,7 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 	if err != nil {
 		return nil, err
 	}
-	e := rescue.Evidence{Found: Examine(ctx, c, choices.Side, numbers), Saved: saved, Chosen: choices.Copies}
+	e := rescue.Evidence{Found: Examine(ctx, c, choices.Side, numbers), Saved: saved, Chosen: choices.Copies, Unrivalled: choices.Unrivalled}
 	for _, f := range e.Found {
 		if choices.NotRestored && f.Survey != nil {
 			f.Survey.SharedHosts = false
@@ -99,7 +101,10 @@ func numbersOf(groups []*admin.Group, include func(*admin.Group) bool) (numbers 
 }
 
 // isLatched reports whether only a recovery, or the return of its disks, will start a group.
-func isLatched(g *admin.Group) bool { return g.Health == admin.Latched || g.Health == admin.Emptied }
+// One that has stopped with a record lost does not say that it has latched, while its silent voters could make a majority.
+func isLatched(g *admin.Group) bool {
+	return g.Health == admin.Latched || g.Health == admin.Emptied || g.LacksRecord()
+}
 
 // isStopped reports whether a group is latched, or waits for a witness.
 func isStopped(g *admin.Group) bool {

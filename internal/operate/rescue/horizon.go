@@ -29,7 +29,9 @@ func (p *Plan) GoesByClocks() bool {
 	return slices.ContainsFunc(p.Feasible(), (*GroupPlan).goesByClocks)
 }
 
-func (g *GroupPlan) goesByClocks() bool { return g.holdings != nil && !g.Survey.Records.Fences() }
+func (g *GroupPlan) goesByClocks() bool {
+	return g.holdings != nil && !g.Survey.Records.Fences() && !g.Attested
+}
 
 // checkClocks refuses to guess whether this machine's clock is fast, or most voters' are slow and would reuse lost fences.
 func (p *Plan) checkClocks(g *GroupPlan) error {

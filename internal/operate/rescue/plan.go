@@ -27,6 +27,8 @@ type Evidence struct {
 	Saved     []Copy
 	// Chosen names the copies that the operator prefers to all others. See forks.go.
 	Chosen []string
+	// Unrivalled is the operator's word that no group has begun an era without the processes that have answered.
+	Unrivalled bool
 }
 
 // canVerify reports whether every process of some groups, and of the witnesses, knows the orders of a feature level.
@@ -60,6 +62,8 @@ type GroupPlan struct {
 	Lossy bool
 	// InDoubt means that a witness keeps its records only as evidence for its groups' recoveries. See [witness.Table.InDoubt].
 	InDoubt bool
+	// Attested means that it is not lossy, though it lacks a record, since three of its voters remember what they stored.
+	Attested bool
 	// MustBeDead is what the operator has to vouch for.
 	MustBeDead Dead
 
@@ -112,10 +116,21 @@ func NewPlan(op Operator, e Evidence, forget bool) *Plan {
 	}
 	p.redoMoves()
 	for _, g := range p.Feasible() {
+		if e.Unrivalled && g.Survey.Attested && g.KeepsItsLog() {
+			g.Lossy, g.Attested = false, true
+		}
 		confirmed = append(confirmed, g.Group.Number, g.Survey.ID, g.Lossy, g.InDoubt, g.Losses, g.claims(), g.salvages())
 	}
 	p.ID = digest(confirmed...)
 	return p
+}
+
+// KeepsItsLog reports whether a data group that lacks a record goes on with just what its log has, and nothing shows that to be too little.
+func (g *GroupPlan) KeepsItsLog() bool {
+	if g.Ownership == nil || g.Survey.Records.UnfitEra != 0 || len(g.MustBeDead) > 0 || g.Survey.Refused {
+		return false
+	}
+	return len(g.Missing)+len(g.Deleted)+len(g.Carried)+len(g.Salvaged)+len(g.Forks) == 0 && !g.AwaitsParcel()
 }
 
 // judgeRecords decides whether a witness keeps its records, keeps them in doubt, or deletes them.

@@ -70,7 +70,7 @@ func (l *Layout) lose(site string) *Layout {
 	for _, in := range l.StandIns() {
 		l.each(func(g *Group, slot int, s *Slot) {
 			if g.voter(slot) == in.Voter {
-				s.Second = Post{in.Place, in.Place.Name + ":9000", StandingBy}
+				s.Second = Post{Host: in.Place, Addr: in.Place.Name + ":9000", Activity: StandingBy}
 			}
 		})
 	}
@@ -349,24 +349,6 @@ func TestAGroupThatHasLostAFarVoterGetsAnother(t *testing.T) {
 			t.Errorf("%v is left with %d voters in the west", g, far)
 		}
 	}
-}
-
-// Two of its voters in the east run on, and the third has restarted.
-func TestAGroupThatHasNoRecordAndHasNotLatchedIsGivenItsStandIns(t *testing.T) {
-	l := inTwoZones(t).darken("west", false)
-	g := l.Groups[len(l.Groups)-1]
-	g.Condition, g.LacksRecord = Stopped, true
-	l = l.lose("west")
-	for range fleet.Spare {
-		step, err := l.NextAfterLoss(g)
-		if err != nil || step.Action != Wake {
-			t.Fatalf("got %+v and %v", step, err)
-		}
-		g.Slots[step.Slot].Second.Activity = Claiming
-	}
-	g.Condition = Latched
-	_, err := l.NextAfterLoss(g)
-	wantError(t, err, "muster recover --all")
 }
 
 func TestTheLastZoneIsNotLost(t *testing.T) {

@@ -18,6 +18,8 @@ type Layout struct {
 	Crossing fleet.Crossing
 	// Unpinned is an error if its pods are in two zones by chance.
 	Unpinned error
+	// Urgent means that a take-over is under way, and whatever only adds protection is to wait for that.
+	Urgent bool
 	// Groups has the witnesses first.
 	Groups []*Group
 
@@ -40,6 +42,10 @@ type Group struct {
 	Condition Condition
 	// LacksRecord means that it has stopped, and a record of it is lost or in doubt.
 	LacksRecord bool
+	// Stuck means that its last survey has shown why it cannot restart by itself.
+	Stuck bool
+	// LeftOut means that a take-over has found that it could lose writes.
+	LeftOut bool
 	// Behind is an error if it has a voter that is not up to date.
 	Behind error
 }
@@ -68,6 +74,8 @@ type Post struct {
 	fleet.Host
 	Addr     string
 	Activity Activity
+	// Seated means that its process holds the slot, even if the group does not serve.
+	Seated bool
 }
 
 // An Activity is what the process at a post is doing.
@@ -103,6 +111,10 @@ func (g *Group) count(test func(Slot) bool) (n int) {
 		}
 	}
 	return n
+}
+
+func (l *Layout) group(number int) *Group {
+	return l.Groups[slices.IndexFunc(l.Groups, func(g *Group) bool { return g.Number == number })]
 }
 
 func (l *Layout) isLost(p Post) bool { return p.exists() && l.Sites.Of(p.Host) == fleet.Lost }

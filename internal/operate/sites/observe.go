@@ -23,7 +23,12 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 	running = map[fleet.Voter][]string{}
 	formed, _ := c.Config.Formed() // which needs no witness to answer
 	var kept []*Group
-	all := c.LookGently(ctx, numbers)
+	var all []*admin.Group
+	if l.Urgent { // there are no writes to hold up
+		all = c.Look(ctx, numbers...)
+	} else {
+		all = c.LookGently(ctx, numbers)
+	}
 	unused := outOfUse(ctx, c, all)
 	for i, seen := range all {
 		g := l.Groups[i]
@@ -33,13 +38,12 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 			kept = append(kept, g)
 		}
 		g.Condition, g.Behind = conditionOf(seen), seen.CheckUpToDate()
-		g.LacksRecord = g.Condition < Electing && slices.ContainsFunc(seen.Running(), func(p admin.Process) bool {
-			return slices.Contains(p.Status.Doubts, evidence.RecordLost)
-		})
+		g.LacksRecord = seen.LacksRecord()
+		g.Stuck = slices.ContainsFunc(seen.Running(), func(p admin.Process) bool { return slices.ContainsFunc(p.Status.Doubts, evidence.DoubtKind.Lasts) })
 		g.Slots = append(g.Slots, make([]Slot, max(len(seen.Slots)-len(g.Slots), 0))...) // it may have been widened meanwhile
 		for _, p := range seen.Running() {
 			running[g.voter(p.Slot)] = append(running[g.voter(p.Slot)], p.Addr)
-			g.Slots[p.Slot].add(c.Config, p, activityOf(seen, p))
+			g.Slots[p.Slot].add(c.Config, seen, p)
 		}
 		for slot, p := range seen.Slots {
 			if seen.HearsUnreached(p) {
@@ -95,9 +99,9 @@ func (s *Slot) postOf(c *fleet.Config, p admin.Process) *Post {
 	return post
 }
 
-func (s *Slot) add(c *fleet.Config, p admin.Process, activity Activity) {
+func (s *Slot) add(c *fleet.Config, g *admin.Group, p admin.Process) {
 	post := s.postOf(c, p)
-	post.Activity = activity
+	post.Activity, post.Seated = activityOf(g, p), p.Status.Self.Boot == g.Roster.Seats[p.Slot].Voter.Boot
 	if post.serves() {
 		s.Voter = *post
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/operate/upkeep"
 	"example.com/muster/internal/store/witness"
 )
@@ -27,6 +28,14 @@ type Operator struct {
 	Patience time.Duration
 	// Report is told of each thing that has been done, and Say of what is being waited for. Calls may be concurrent.
 	Report, Say func(format string, args ...any)
+	// Confirm is the ID of the [TakeOver] that the operator accepts, if any.
+	Confirm string
+	// Recovered is given the last of that take-over's recoveries, to finish what needs every group.
+	Recovered func(context.Context, *admin.Client, *rescue.Plan)
+
+	confirmed *TakeOver
+	urgent    bool  // see [Layout.Urgent]
+	leftOut   []int // see [Group.LeftOut]
 
 	// These are from the last look.
 	client  *admin.Client
@@ -50,7 +59,11 @@ func (o *Operator) look(ctx context.Context, onlyWitnesses bool) (*Layout, error
 		o.client = admin.NewClient(config)
 	}
 	l.Groups = slices.DeleteFunc(l.Groups, func(g *Group) bool { return onlyWitnesses && !witness.Is(g.Number) })
+	l.Urgent = o.urgent
 	o.running = l.observe(ctx, o.client)
+	for _, g := range l.Groups {
+		g.LeftOut = slices.Contains(o.leftOut, g.Number)
+	}
 	return l, ctx.Err()
 }
 
@@ -70,21 +83,57 @@ func (o *Operator) Drain(ctx context.Context, site string) (*Layout, error) {
 }
 
 // Lose makes the fleet do without a site. It restarts each witness that the loss keeps down, and seats stand-ins.
+// For one of two zones it restarts the groups too, and first returns a [TakeOver] to be confirmed.
 func (o *Operator) Lose(ctx context.Context, site string) (*Layout, error) {
+	o.urgent = o.Confirm != ""
 	l, err := o.lookAtLoss(ctx, site)
-	if err == nil {
-		err = o.startStandIns(ctx, l.with(site, fleet.Lost), site)
+	if err != nil {
+		return nil, err
+	}
+	l = l.with(site, fleet.Lost)
+	if l.hasLostOneOfTwo() {
+		l, err = o.goOnAlone(ctx, l, site)
 	}
 	if err != nil {
 		return nil, err
 	}
-	planAgain := func(l *Layout) error { // a witness that stops meanwhile needs more stand-ins
-		if len(l.StandIns()) == 0 || !l.isAllHeard() {
+	o.urgent, l.Urgent = false, false
+	return o.makeUpFor(ctx, l, site)
+}
+
+// goOnAlone returns once every group serves in the zone that is left.
+func (o *Operator) goOnAlone(ctx context.Context, l *Layout, site string) (*Layout, error) {
+	if l.lacksMajority() || o.Confirm != "" {
+		plan := o.planTakeOver(ctx, l)
+		if plan.ID != o.Confirm {
+			return nil, plan
+		}
+		o.confirmed = plan
+	}
+	o.urgent, l.Urgent = true, true
+	return o.makeUpFor(ctx, l, site)
+}
+
+// makeUpFor marks a site as lost, starts stand-ins, and takes every step that follows.
+func (o *Operator) makeUpFor(ctx context.Context, l *Layout, site string) (*Layout, error) {
+	if err := o.startStandIns(ctx, l, site); err != nil {
+		return nil, err
+	}
+	planAgain := func(l *Layout) error { // a witness that stops meanwhile needs more stand-ins, and so does a group that is left out
+		if len(l.StandIns()) == 0 || !l.isAllHeard() && len(o.leftOut) == 0 {
 			return nil
 		}
 		return o.startStandIns(ctx, l, site)
 	}
-	return o.drive(ctx, planAgain, (*Layout).NextAfterLoss)
+	l, err := o.drive(ctx, planAgain, (*Layout).NextAfterLoss)
+	if !errors.Is(err, errUnconfirmed) {
+		return l, err
+	}
+	l, err = o.Look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return nil, o.planTakeOver(ctx, l)
 }
 
 func (o *Operator) lookAtLoss(ctx context.Context, site string) (*Layout, error) {
@@ -166,7 +215,10 @@ func (o *Operator) drive(ctx context.Context, review func(*Layout) error, next r
 		if len(steps) == 0 && wait == nil && !onlyWitnesses {
 			return l, hopeless
 		}
-		taken, ofWitnesses, failure := o.takeAll(ctx, steps)
+		if wait != nil && time.Since(progressed) < settleTime { // one plan for all groups takes no longer than one for a few
+			steps = slices.DeleteFunc(steps, Step.isTakeOver)
+		}
+		taken, ofWitnesses, failure := o.takeAll(ctx, l, steps)
 		onlyWitnesses, wait = ofWitnesses, errors.Join(hopeless, cmp.Or(failure, wait))
 		switch stalled := time.Since(progressed); {
 		case taken > 0:

@@ -3,40 +3,67 @@ package sites
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
-	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/upkeep"
 	"example.com/muster/internal/store/witness"
 )
 
-// takeAll takes steps of different groups. Those of the data groups wait while the witnesses make progress.
-// It returns how many succeeded, whether they were the witnesses', and the first failure.
-func (o *Operator) takeAll(ctx context.Context, steps []Step) (taken int, ofWitnesses bool, failure error) {
-	first := slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return !witness.Is(s.Group) })
-	taken, failure = o.takeByPlace(ctx, first)
-	if taken > 0 {
-		return taken, true, failure
+func (s Step) isTakeOver() bool { return s.Action == Recover && !witness.Is(s.Group) }
+
+// urgency is least for the witnesses' steps. Data groups are recovered last, so that one plan has them all.
+func (s Step) urgency() int {
+	if witness.Is(s.Group) {
+		return 0
 	}
-	taken, err := o.takeByPlace(ctx, steps[len(first):])
-	return taken, false, cmp.Or(failure, err)
+	return 1 + oneIf(s.isTakeOver())
+}
+
+// takeAll takes the most urgent of some steps of different groups, or if none of those succeeds, the next most urgent.
+// It returns how many succeeded, whether they were the witnesses', and the first failure.
+func (o *Operator) takeAll(ctx context.Context, l *Layout, steps []Step) (taken int, ofWitnesses bool, failure error) {
+	for len(steps) > 0 {
+		first := slices.MinFunc(steps, func(a, b Step) int { return a.urgency() - b.urgency() })
+		var now []Step
+		var groups []int
+		steps = slices.DeleteFunc(steps, func(s Step) bool {
+			if s.urgency() == first.urgency() {
+				now, groups = append(now, s), append(groups, s.Group)
+			}
+			return s.urgency() == first.urgency()
+		})
+		var err error
+		if first.isTakeOver() {
+			taken, err = o.takeOver(ctx, l, groups)
+		} else {
+			taken, err = o.takeByPlace(ctx, l, now)
+		}
+		failure = cmp.Or(failure, err)
+		if taken > 0 {
+			return taken, witness.Is(first.Group), failure
+		}
+	}
+	return 0, false, failure
 }
 
 // takeByPlace has each place sent one group's sessions at a time, which limits the traffic between sites.
-func (o *Operator) takeByPlace(ctx context.Context, steps []Step) (taken int, failure error) {
+func (o *Operator) takeByPlace(ctx context.Context, l *Layout, steps []Step) (taken int, failure error) {
 	byPlace := map[string][]Step{}
 	for _, s := range steps {
-		byPlace[s.Post.Name] = append(byPlace[s.Post.Name], s)
+		queue := s.Post.Name
+		if s.Action == Recover { // a witness's records are small
+			queue = s.Voter.String()
+		}
+		byPlace[queue] = append(byPlace[queue], s)
 	}
 	var mu sync.Mutex
 	var places sync.WaitGroup
 	for _, queue := range byPlace {
 		places.Go(func() {
 			for _, s := range queue {
-				err := o.take(ctx, s)
+				err := o.take(ctx, l, s)
 				mu.Lock()
 				taken, failure = taken+oneIf(err == nil), cmp.Or(failure, err)
 				mu.Unlock()
@@ -50,14 +77,14 @@ func (o *Operator) takeByPlace(ctx context.Context, steps []Step) (taken int, fa
 	return taken, failure
 }
 
-func (o *Operator) take(ctx context.Context, s Step) error {
+func (o *Operator) take(ctx context.Context, l *Layout, s Step) error {
 	ctx, cancel := context.WithTimeout(ctx, o.Patience)
 	defer cancel()
 	switch s.Action {
 	case Wake:
 		return upkeep.Nominate(ctx, o.client, s.Voter, s.Post.Addr)
 	case Recover:
-		return o.recover(ctx, s.Group)
+		return o.recover(ctx, l, s.Group)
 	}
 	if err := upkeep.CheckRoomAt(ctx, o.client, s.Voter, s.Post.Addr); err != nil {
 		return err
@@ -69,29 +96,26 @@ func (o *Operator) take(ctx context.Context, s Step) error {
 	return err
 }
 
-// recover restarts a witness only if three slots have current storage, and their last voters are accounted for.
-func (o *Operator) recover(ctx context.Context, group int) error {
-	w, _ := witness.Of(group)
+// recover restarts a witness if three slots have current storage, and their last voters are accounted for. Otherwise it takes a [TakeOver].
+func (o *Operator) recover(ctx context.Context, l *Layout, group int) error {
 	plan, err := recovery.NewPlan(ctx, o.client, recovery.Choices{}, group)
-	if err == nil {
-		err = plan.Groups[0].Obstacle
-	}
 	if err != nil {
 		return err
-	} else if part := plan.Groups[0]; part.Lossy && !part.InDoubt && o.client.Config.Crossing().Exists() {
-		return admin.Permanent(fmt.Errorf("witness %d has lost its records with its majority. `%s` restarts the witnesses without them, "+
-			"and the groups then go on from their own disks. After that, run this again", w, o.client.Command("recover", "--all")))
-	} else if part.Lossy && !part.InDoubt {
-		return admin.Permanent(fmt.Errorf("witness %d cannot restart with its records, since it lacks three current disks whose last voters "+
-			"are accounted for. Bring a lost site back, or see `%s`", w, o.client.RecoverCommand(group)))
 	}
-	if err := recovery.Recover(ctx, o.client, plan); err != nil {
-		return err
+	part, how := plan.Groups[0], " with its records"
+	switch {
+	case part.Obstacle != nil:
+		err = part.Obstacle
+	case part.InDoubt:
+		how = ", and its records are in doubt"
+	case part.Lossy:
+		how, err = " with no records", o.confirmed.checkWitness(l, part)
 	}
-	if plan.Groups[0].InDoubt {
-		o.Report("witness %d has restarted, and its records are in doubt", w)
-	} else {
-		o.Report("witness %d has restarted with its records", w)
+	if err == nil {
+		err = recovery.Recover(ctx, o.client, plan)
 	}
-	return nil
+	if err == nil {
+		o.Report("%s has restarted%s", witness.GroupName(group), how)
+	}
+	return err
 }

@@ -20,7 +20,7 @@ func TestNoStandInIsSeatedOnAHostThatLacksRoom(t *testing.T) {
 				return true
 			}
 			o := &Operator{client: m.Client, Patience: m.Patience, Report: f.T.Logf}
-			err := o.take(f.T.Context(), Step{Seat, fleet.Voter{Slot: 4}, Post{Addr: f.Config.Addr(0, 4)}})
+			err := o.take(f.T.Context(), nil, Step{Seat, fleet.Voter{Slot: 4}, Post{Addr: f.Config.Addr(0, 4)}})
 			wantError(f.T, err, "of "+lacking+" free")
 		})
 	}

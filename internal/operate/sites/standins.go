@@ -74,7 +74,11 @@ func (l *Layout) StandIns() (planned []StandIn) {
 			kept := p.kept[g.Number]
 			// Or the group could not spare the place of its other far voter.
 			isFar := !witness.Is(g.Number) && l.Crossing.Exists() && s.Home.Zone == l.Crossing.Second && !l.hasLostOneOfTwo()
-			if l.refuge(s).exists() || l.isBeyondHelp(g) || canSpareAnyOne(g.shape(), kept) && !needsAll && !isFar {
+			isEnough := canSpareAnyOne(g.shape(), kept) && !isFar
+			if l.Urgent {
+				isEnough = g.shape().Commits(len(slices.DeleteFunc(slices.Clone(kept), func(h fleet.Host) bool { return !p.heard[h.Name] })))
+			}
+			if l.refuge(s).exists() || l.isBeyondHelp(g) || isEnough && !needsAll {
 				continue
 			}
 			if place, found := p.choose(g, s.Home.Zone); found {

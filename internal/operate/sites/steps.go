@@ -7,7 +7,6 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -26,7 +25,7 @@ const (
 	Nothing Action = iota // the group is as it should be
 	Seat                  // give the slot to the process, by handoff
 	Wake                  // name a process that stands by, so that it answers a roll call
-	Recover               // restart a witness, unless that deletes its records
+	Recover               // restart a witness, or in a [TakeOver] a data group
 )
 
 // nextSteps returns a step for each group that has one. It also returns
@@ -55,18 +54,21 @@ func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
 	}
 	if g.Condition < Electing && witness.Is(g.Number) && g.count(l.isStricken) > 0 {
 		return l.nextToRestart(g)
-	} else if g.Condition < Electing && g.count(func(s Slot) bool { return l.isLost(s.Home) }) >= roster.Five.Quorum() && l.hasLostOneOfTwo() {
-		return l.nextToTakeOver(g)
+	} else if step := l.firstToWake(g); step.Action != Nothing && (g.awaitsLostVoters() || g.LacksRecord && !g.shape().Commits(l.awake(g))) {
+		return step, nil
 	} else if g.awaitsLostVoters() {
-		if step, err := l.nextToWake(g); step.Action != Nothing || err != nil {
-			return step, err
-		}
 		return Step{}, errNotServing(g)
+	} else if g.LeftOut && g.Condition < Electing {
+		return Step{}, admin.Permanent(couldLose(g.Number))
+	} else if l.needsTakeOver(g) {
+		return l.nextToTakeOver(g)
 	} else if g.LacksRecord {
 		return Step{}, admin.Permanent(fmt.Errorf("no witness can vouch for the disks of %v, and maybe of others. "+
 			"`muster recover --all` shows what a restart could lose. After that, run this again", g))
 	} else if g.Condition != Serving || l.lacksWitness(g) {
 		return Step{}, errNotServing(g)
+	} else if l.Urgent {
+		return Step{}, nil
 	}
 	var wait error
 	for slot, s := range g.Slots {
@@ -88,28 +90,17 @@ func (l *Layout) nextToRestart(g *Group) (Step, error) {
 			return Step{}, errSilent(g, slot, post)
 		}
 	}
-	if step, err := l.nextToWake(g); step.Action != Nothing || err != nil {
-		return step, err
+	if step := l.firstToWake(g); step.Action != Nothing {
+		return step, nil
 	} else if g.Condition != Latched {
 		return Step{}, errNotServing(g)
 	}
 	return Step{Recover, g.voter(0), l.refuge(g.Slots[0])}, nil
 }
 
-// nextToTakeOver is for a data group whose majority was in the lost zone. Its stand-ins are empty, so only an operator can restart it.
-func (l *Layout) nextToTakeOver(g *Group) (Step, error) {
-	if step, err := l.nextToWake(g); step.Action != Nothing || err != nil {
-		return step, err
-	} else if g.Condition != Latched || g.count(func(s Slot) bool { return l.refuge(s).runs() }) < roster.Five.Quorum() {
-		return Step{}, errNotServing(g)
-	}
-	return Step{}, admin.Permanent(fmt.Errorf("%v has lost its majority with that zone, and maybe others have. "+
-		"`muster recover --all` shows whether the other zone has every write. After that, run this again", g))
-}
-
-// awaitsLostVoters reports whether a group needs a recovery, and has not latched since its silent
+// awaitsLostVoters reports whether a group needs `muster recover`, and has not latched since its silent
 // voters could still make a majority with its live ones. It latches once other processes answer in their slots.
-func (g *Group) awaitsLostVoters() bool { return g.LacksRecord && g.Condition == Stopped }
+func (g *Group) awaitsLostVoters() bool { return g.LeftOut && !g.LacksRecord && g.Condition == Stopped }
 
 // lacksWitness reports whether all of a group's witnesses have stopped. An idle leader may not have noticed, but could seat nobody.
 func (l *Layout) lacksWitness(g *Group) bool {
@@ -118,19 +109,24 @@ func (l *Layout) lacksWitness(g *Group) bool {
 	})
 }
 
-// nextToWake names the next process that stands by.
-func (l *Layout) nextToWake(g *Group) (Step, error) {
+// checkRunning returns an error if some slot's process is silent, outside the lost sites.
+func (l *Layout) checkRunning(g *Group) error {
 	for slot, s := range g.Slots {
 		if post := l.refuge(s); post.exists() && !post.runs() {
-			return Step{}, errSilent(g, slot, post)
+			return errSilent(g, slot, post)
 		}
 	}
+	return nil
+}
+
+// firstToWake names a process that stands by, if there is one.
+func (l *Layout) firstToWake(g *Group) Step {
 	for slot, s := range g.Slots {
 		if post := l.refuge(s); post.Activity == StandingBy {
-			return Step{Wake, g.voter(slot), post}, nil
+			return Step{Wake, g.voter(slot), post}
 		}
 	}
-	return Step{}, nil
+	return Step{}
 }
 
 // NextToDrain only waits, since a leader hands over by itself once it reads that its site is drained.

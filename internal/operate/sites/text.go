@@ -43,3 +43,38 @@ func PrintCosts(p admin.Printer, costs []Cost) {
 		p.Printf("%s\n", c.Loss())
 	}
 }
+
+// Print writes what a take-over would do, what it could lose, and what it takes on the operator's word.
+func (t *TakeOver) Print(p admin.Printer) {
+	p.Printf("The plan for going on in %s, without %s:\n", t.Left, t.Lost)
+	p.Printf("  start stand-ins in %s\n", t.Left)
+	if t.Forgets {
+		p.Printf("  restart the witnesses there, with no records\n")
+		p.Printf("  restart each group from its three voters there, which have every saved write\n")
+	} else {
+		p.Printf("  restart each group from its voters there and from the witnesses, which have every saved write between them\n")
+		p.Printf("  fence the voters in %s, even if they still run\n", t.Lost)
+	}
+	p.Printf("%s nothing. A group whose disks turn out to lack a saved write stays stopped, and is named.\n", p.Alarm("Could be lost:"))
+	if len(t.Doubted) > 0 {
+		p.Printf("%s a voter of %s has restarted, so nothing shows whether its disk has been restored. If one has, its last writes are lost. "+
+			"Either way clients are told of a possible loss there, and the aliases are repaired.\n", p.Alarm("Not proved:"), someGroups(t.Doubted))
+	}
+	if len(t.Short) > 0 {
+		p.Printf("%s %s will stay stopped, for want of three voters on their own disks. Start any host of %s that is down, and plan again. "+
+			"If none will start, waiting for %s loses nothing.\n", p.Alarm("Too few disks:"), someGroups(t.Short), t.Left, t.Lost)
+	}
+	p.Printf("%s nobody has told %s to go on without %s, or will. Otherwise both zones serve, and one's writes are lost.\n", p.Alarm("On your word:"), t.Lost, t.Left)
+	if t.Forgets {
+		p.Printf("Nothing can fence %s, so switch it off if you can. ", t.Lost)
+	}
+	p.Printf("Until %s has returned, new writes are only in %s.\n\n", t.Lost, t.Left)
+}
+
+func someGroups(numbers []int) string {
+	var names []string
+	for _, group := range numbers {
+		names = append(names, admin.GroupName(group))
+	}
+	return admin.FirstFew(names)
+}

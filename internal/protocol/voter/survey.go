@@ -23,6 +23,7 @@ type survey struct {
 	// flawless means that everyone has answered, and that only the fleet's setting asks for an operator.
 	flawless  bool
 	operators []func(orders.Plan, error) // waiting for a plan
+	lost      []int                      // the slots whose sites they have given up
 }
 
 func newSurvey(e *env, timer timers.Survey, forOperator bool) *survey {
@@ -53,6 +54,17 @@ func (s *survey) timedOut() bool {
 	return s.timer.Over(!slices.Contains(answered[:s.clock.Shape.Slots()], false))
 }
 
+// lacksOnlyTheLost reports whether some slots are lost, and the witnesses and all the other slots have answered.
+// In a long outage each survey runs out, and one stray answer after each lengthens the next.
+func (s *survey) lacksOnlyTheLost() bool {
+	for slot := range s.clock.Shape.Slots() {
+		if !slices.Contains(s.lost, slot) && !slices.ContainsFunc(s.Respondents, func(r evidence.Respondent) bool { return r.Slot == slot }) {
+			return false
+		}
+	}
+	return len(s.lost) > 0 && len(s.inquiry.pending) == 0
+}
+
 // add records an answer, and asks any processes that it has revealed.
 func (s *survey) add(from roster.Process, a *message.Answer) {
 	if a.Storage.Roster != nil {
@@ -61,7 +73,7 @@ func (s *survey) add(from roster.Process, a *message.Answer) {
 	s.inquiry.includeRoster(a.Storage.Roster)
 	s.Respondents = append(s.Respondents, evidence.Respondent{
 		Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless,
-		Stranded: a.Stranded, FailedFoundings: a.FailedFoundings,
+		Stranded: a.Stranded, FailedFoundings: a.FailedFoundings, Memory: a.Memory,
 	})
 	s.askEveryone()
 }

@@ -14,6 +14,7 @@ import (
 // setRole is the only way to change role. A member's Raft node stops for good.
 func (v *Voter) setRole(next role) {
 	old := v.member()
+	v.memory = v.recall()
 	v.role = next
 	if old != nil {
 		old.stop()

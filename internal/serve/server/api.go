@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strconv"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/witness"
 )
@@ -218,8 +220,14 @@ func (s *server) survey(w http.ResponseWriter, r *http.Request) (any, error) {
 			"use `muster form` or `muster recover`"}
 	}
 	protectFromEviction(w, r)
+	var lost []int
+	for slot := range roster.MaxSlots {
+		if slices.Contains(r.URL.Query()["lost"], strconv.Itoa(slot)) {
+			lost = append(lost, slot)
+		}
+	}
 	return ask(r.Context(), s, whileTheClientWaits, func(answer func(orders.Plan, error)) {
-		s.voter.Plan(s.loop.Now(), r.URL.Query().Get("side"), answer)
+		s.voter.Plan(s.loop.Now(), r.URL.Query().Get("side"), lost, answer)
 	})
 }
 
