@@ -67,7 +67,7 @@ func (m *machine) install(binary string) {
 }
 
 func startMachines(n int) (machines []*machine) {
-	for _, ip := range slices.Concat(hostRange("10.9.0.", 1, n), map[bool][]string{true: witnessHosts}[w.apart]) {
+	for _, ip := range slices.Concat(w.firstHosts(n), map[bool][]string{true: witnessHosts}[w.apart || w.crossed]) {
 		m := &machine{ip: ip}
 		if w.wide {
 			m.install(w.muster)

@@ -32,16 +32,15 @@ func unplug(hosts []string, end func(), start func(ip string)) (powerOn func()) 
 	note("power off: %v", hosts)
 	inEach(hosts, func(ip string) {
 		if w.ext4 {
-			const shutDown, withoutFlushing = 0x8004587D, 2 // EXT4_IOC_SHUTDOWN
-			onVolume(ip, func(fd int) error { return unix.IoctlSetPointerInt(fd, shutDown, withoutFlushing) })
+			dropUnsynced(ip)
 		}
 		run("", inside(w.router, "ip", "link", "del", linkOf(w.host(ip)))...)
 	})
 	end()
 	inEach(hosts, func(ip string) {
 		syscall.Kill(w.host(ip), syscall.SIGKILL)
-		if w.ext4 && !await(20, func() bool { return unix.Unmount(volumeOf(ip), 0) == nil }) {
-			panic("the file system of " + ip + " stayed busy")
+		if w.ext4 {
+			unmountVolume(ip)
 		}
 	})
 	return func() {
@@ -53,6 +52,17 @@ func unplug(hosts []string, end func(), start func(ip string)) (powerOn func()) 
 			}
 			start(ip)
 		})
+	}
+}
+
+func dropUnsynced(ip string) {
+	const shutDown, withoutFlushing = 0x8004587D, 2 // EXT4_IOC_SHUTDOWN
+	onVolume(ip, func(fd int) error { return unix.IoctlSetPointerInt(fd, shutDown, withoutFlushing) })
+}
+
+func unmountVolume(ip string) {
+	if !await(20, func() bool { return unix.Unmount(volumeOf(ip), 0) == nil }) {
+		panic("the file system of " + ip + " stayed busy")
 	}
 }
 

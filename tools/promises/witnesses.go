@@ -15,10 +15,10 @@ func (s scenario) witnessFlags() []string {
 	switch {
 	case s.from == lastWithoutWitnesses:
 		return nil
-	case s.shared || s.machines && !s.apart:
+	case s.shared || s.machines && !s.apart && !s.crossed:
 		return []string{"--witnesses", "2", "--witnesses-share-hosts"}
 	}
-	flags := []string{"--witnesses", "2", "--witness-hosts", namesOf(witnessHosts)}
+	flags := []string{"--witnesses", "2", "--witness-hosts", s.hostsFlag(witnessHosts)}
 	if s.apart && s.from == "" { // init would put twelve voters on the ten hosts
 		flags = append(flags, "--witness-slots", "5")
 	}
