@@ -31,7 +31,7 @@ var twoSiteMutants = []mutant{
 		{attestFile, " && log.Last.Compare(r.Memory.Stored) >= 0", ""},
 	}},
 	{"a voter that has been fenced attests a log", "TestVotersThatKnowOfALaterEraAttestNothing", []edit{
-		{"protocol/voter/promise.go", "if m.notes.succeeded || slices.ContainsFunc(m.notes.cursors, isTaken) {", "if false && slices.ContainsFunc(m.notes.cursors, isTaken) {"},
+		{"protocol/voter/transitions.go", "if m.notes.succeeded || slices.ContainsFunc(m.notes.cursors, isTaken) {", "if false && slices.ContainsFunc(m.notes.cursors, isTaken) {"},
 	}},
 	{"an attested recover refuses the IDs that it has kept", "TestTheEastGoesOnWithNoRecordAndLosesNothing", []edit{
 		{"operate/rescue/horizon.go", " && !g.Attested", ""},

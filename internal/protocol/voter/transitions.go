@@ -3,12 +3,14 @@ package voter
 import (
 	"cmp"
 	"crypto/ed25519"
+	"slices"
 
 	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
 )
 
 // setRole is the only way to change role. A member's Raft node stops for good.
@@ -19,6 +21,19 @@ func (v *Voter) setRole(next role) {
 	if old != nil {
 		old.stop()
 	}
+}
+
+// recall returns what this process knows of its latest incarnation, unless a witness has told that of another era.
+func (v *Voter) recall() evidence.Memory {
+	m := v.member()
+	if m == nil {
+		return v.memory
+	}
+	isTaken := func(c *cursor) bool { return c.refusal != "" && c.refusal != witness.Missing.String() }
+	if m.notes.succeeded || slices.ContainsFunc(m.notes.cursors, isTaken) {
+		return evidence.Memory{}
+	}
+	return evidence.Memory{Who: m.me, Boot: v.self.Boot, Stored: m.writer.durable}
 }
 
 // becomeClaimant gives up whatever this process held, and its boot key with it.
