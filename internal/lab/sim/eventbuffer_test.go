@@ -21,8 +21,9 @@ func missedOf(w *World, consumer string, events int) int64 {
 func TestEventsAreDroppedByTheBufferOfTheLeaderThatLoggedThem(t *testing.T) {
 	play(t, 2, func(w *World) {
 		w.EventBufferMiB = 1
-		a, b, c, d, e := serving(w)
-		w.Idle(10 * second)
+		a, b, c, d, e := w.Form() // with no load, whose calls and expiries would be events too
+		w.clients.leader = a
+		w.Run(second)
 		w.Require("the buffer holds ten", missedOf(w, "first", 40) == 30)
 		for i, p := range []*Process{a, b, c, d, e} {
 			p.EventBufferMiB = 2 + i
