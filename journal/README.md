@@ -138,6 +138,7 @@ and for [each series of runs](runs).
 - [aligned-rounds](aligned-rounds.md): Aligned rounds, and what else shortens a receipt
 - [benchmark-values](benchmark-values.md): What the benchmark's values hold
 - [compression](compression.md): Compressing entries and snapshots
+- [eight-groups](eight-groups.md): The carrier has eight groups
 - [event-loop](event-loop.md): One event loop, and a voter that wakes one thread
 - [fleet-latency](fleet-latency.md): Latency in a whole fleet
 - [homes](homes.md): Homes: leading hash slots from their clients' site

@@ -62,14 +62,18 @@ func TestManifestsTakeTheFlagsThatInitPrints(t *testing.T) {
 
 func TestInitSizesAFleetForItsLoad(t *testing.T) {
 	const load = "--sessions 1000000 --session-bytes 4096 --writes 5000 --reads 0"
+	const carrier = "--sessions 9000000 --session-bytes 1100 --labels 3 --writes 250000 --reads 600000"
 	for flags, want := range map[string]string{
-		load:                           "3 groups of 2073 MiB on 0 GiB",
-		load + " --kubernetes core":    "3 groups of 2073 MiB on 10 GiB",
-		load + " --groups 1":           "1 groups of 6217 MiB",
-		load + " --labels 3":           "4 groups",
-		"--groups 1 --kubernetes core": "1 groups of 2048 MiB on 9 GiB",
-		"":                             "pass --groups, or else --sessions",
-		load + " --groups 8":           ", 4 witnesses",
+		carrier:                             "8 groups of 4106 MiB on 0 GiB, 4 witnesses",
+		load + " --reads 500000":            "5 groups",
+		load + " --writes 70000":            "9 groups",
+		load:                                "2 groups of 3109 MiB on 0 GiB",
+		load + " --kubernetes core":         "2 groups of 3109 MiB on 14 GiB",
+		load + " --groups 1":                "1 groups of 6217 MiB",
+		load + " --labels 13":               "4 groups",
+		"--groups 1 --kubernetes core":      "1 groups of 2048 MiB on 9 GiB",
+		"":                                  "pass --groups, or else --sessions",
+		load + " --groups 8 --writes 40000": ", 4 witnesses",
 		"--groups 5 --witness-pairs 2 --kubernetes core": ", 4 witnesses",
 		"--groups 5 --witness-pairs 3":                   "must be from 1 to 2",
 		"--sessions 5":                                   "must be used together",

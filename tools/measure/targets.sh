@@ -28,8 +28,8 @@ measure() {
 	exec "${tool[@]}" --quiet --secure ${MUSTER:+--muster "$(realpath "$MUSTER")"} --sync-delay "${SYNC_DELAY:-0}" "$@" --async="${ASYNC:-true}"
 }
 
-# Nine million sessions need a larger store than the default. `muster init --sessions` would choose about this.
-carrier() { MAX_STORE_MIB=${MAX_STORE_MIB:-3000} measure --fleet 12 load --values json --sessions 750000 --rate 850000 --duration 2m --pacers 12 "$@"; }
+# Nine million sessions need a larger store than the default. `muster init --sessions` chooses this one, and eight groups.
+carrier() { MAX_STORE_MIB=${MAX_STORE_MIB:-4106} measure --fleet 8 load --values json --sessions 1125000 --rate 850000 --duration 2m --pacers 12 "$@"; }
 
 row=${1:-}
 shift || true

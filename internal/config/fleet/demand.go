@@ -17,17 +17,17 @@ type Demand struct {
 	Writes, Reads int64
 }
 
-// One group is planned to carry no more than this. Fewer groups are cheaper, but a larger one has less room
-// for a storm, and takes longer to restart or rebuild. See journal/sizing.md.
+// One group is planned to carry no more than this, which is about half of what a leader can. Fewer groups are cheaper,
+// but a larger one has less room for a storm, and takes longer to restart or rebuild. See journal/eight-groups.md.
 const (
-	groupCommands     = 7_100    // a second
-	groupWrittenBytes = 16 << 20 // a second
-	groupStoredBytes  = 2 << 30
-	groupRecords      = 1_000_000 // sessions and labels, which a restart indexes one by one
+	groupCommands     = 110_000  // a second
+	groupWrittenBytes = 34 << 20 // a second
+	groupStoredBytes  = 3 << 30
+	groupRecords      = 4_500_000 // sessions and labels, which a restart indexes one by one
 )
 
 // pairWrittenBytes is what the groups of one pair of witnesses may write in a second, since their notes carry all of it.
-const pairWrittenBytes = 18_500_000
+const pairWrittenBytes = 140_000_000
 
 const (
 	// storeHeadroom allows for growth and uneven keys. An alert fires when a store is four fifths full.
