@@ -35,6 +35,7 @@ bool protected = true; /* what `status` says */
 
 bool no_stale_answer = true;
 bool no_loss_while_protected = true;
+bool no_hidden_fork = true;
 
 #define E era[e]
 #define R rec[era[e].record]
@@ -59,6 +60,12 @@ inline found(n, from, record_) {
 #define CAUGHT_UP true
 #else
 #define CAUGHT_UP WITHIN(E.commit, far)
+#endif
+
+#ifdef ALWAYS_GIVES_WAY
+#define GIVES_WAY true
+#else
+#define GIVES_WAY (rec[FIRST].owner == FIRST)
 #endif
 
 inline step() {
@@ -99,7 +106,11 @@ end:	do
 		select (e : 0 .. 2);
 		step();
 		/* Whoever can get a receipt has every write that was shown. So there is one primary, and it has lost nothing. */
+#ifndef FORKS_ONLY
 		for (e : 0 .. 2) { require(no_stale_answer, !(E.runs && OWNS) || WITHIN(shown, E.commit)) }
+#endif
+		/* If the witness that the east gave up would give way to it now, with no latch, the east has every write. */
+		require(no_hidden_fork, !(rec[REFOUNDED].owner == REFOUNDED && GIVES_WAY) || WITHIN(shown, era[REFOUNDED].commit));
 		e = eastern;
 #ifndef SAFETY_ONLY
 		require(no_loss_while_protected, !protected || era[TOOK_OVER].runs ||

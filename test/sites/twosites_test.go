@@ -179,3 +179,15 @@ func TestTheFirstOfTwoZonesIsFencedWhileItRunsAndReturns(t *testing.T) {
 		s.bringBack("east")
 	})
 }
+
+// Its witnesses have their majority, and run on.
+func TestTheSecondOfTwoZonesIsGivenUpWhileItRunsAndItsReturnStopsNothing(t *testing.T) {
+	play(t, 2, twoZones, func(s *scene) {
+		s.must(s.Network.Unplug(s.In("west")...))
+		s.wantNoLoss(s.doWithout("west"))
+		s.withoutOutage(func() {
+			s.must(s.Network.Plug(s.In("west")...))
+			s.bringBack("west")
+		})
+	})
+}

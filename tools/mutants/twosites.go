@@ -2,6 +2,8 @@ package main
 
 const farFile, attestFile = "protocol/voter/far.go", "protocol/evidence/attest.go"
 
+const givenUpTest = "TestAWitnessThatWasGivenUpWithItsZoneGivesWayUnlessANewEraHasUsedIt"
+
 var twoSiteMutants = []mutant{
 	{"a follower repeats a note that has its receipt", "TestAFollowerStopsNotingABaseThatCannotRise", []edit{
 		{"protocol/voter/notes.go", "(leads || !ns.cover(ns.reachable(false)))", "true"},
@@ -35,6 +37,12 @@ var twoSiteMutants = []mutant{
 	}},
 	{"an attested recover refuses the IDs that it has kept", "TestTheEastGoesOnWithNoRecordAndLosesNothing", []edit{
 		{"operate/rescue/horizon.go", " && !g.Attested", ""},
+	}},
+	{"a witness that was given up latches the other zone", givenUpTest, []edit{
+		{"protocol/voter/gate.go", " && !m.wasGivenUp(r)", ""},
+	}},
+	{"a witness that was given up hides a take-over", givenUpTest, []edit{
+		{"protocol/roster/era.go", " && lastOwner <= g.Owners", ""},
 	}},
 	{"a survey waits for a lost site", "TestAnOperatorsSurveyDoesNotWaitForALostSite", []edit{
 		{"protocol/voter/survey.go", "return len(s.lost) > 0 &&", "return false &&"},

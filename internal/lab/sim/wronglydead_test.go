@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
 )
 
 func TestAPlanWithoutAWitnessNamesTheVotersThatCouldServeOnItsReceipts(t *testing.T) {
@@ -45,4 +47,41 @@ func TestAWitnessThatServesLatchesWhenItMeetsARecoveredCopyOfItself(t *testing.T
 		latched(x, originals[0], "went on serving")
 		latched(x, copies[0], "went on serving")
 	})
+}
+
+// The witness's majority is only cut off. The two voters in the east restart it beside three stand-ins.
+func TestAWitnessThatWasGivenUpWithItsZoneGivesWayUnlessANewEraHasUsedIt(t *testing.T) {
+	for name, isUsed := range map[string]bool{"it gives way": false, "both zones have gone on": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, scriptSeeds(), func(w *World) {
+				kill(atRestWithWitnesses(w, 1)...)
+				x := w.Witnesses[0]
+				x.Excuse()
+				west, east := bySlot(x.World)[:3], bySlot(x.World)[3:]
+				for _, p := range west {
+					east = append(east, p.Twin(x.NewDirectory()))
+				}
+				x.Isolate(east...)
+				x.Rejecting = false
+				latched(x.World, east[0], "could still be a quorum")
+				if isUsed {
+					x.awaitCall("a new era takes a record", x.take)
+				}
+				order, err := plan(x.World, east[0]).Order(orders.Recover, x.operatorsClock())
+				x.Require("there is an order", err == nil)
+				order.Lossy, order.EndsErasUpTo = true, w.Roster().Era
+				x.give(east[0], order)
+				seated(x.World, east...)
+				x.Heal()
+				if isUsed {
+					latched(x.World, east[0], "went on serving")
+					return
+				}
+				for _, p := range west {
+					x.Await("the west is refused", p.Is(voter.Refused))
+				}
+				x.Require("the east serves on", !slices.ContainsFunc(east, func(p *Process) bool { return !p.Ready() }))
+			})
+		})
+	}
 }

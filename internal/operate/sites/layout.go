@@ -40,6 +40,8 @@ type Group struct {
 	Witnesses []int
 	Slots     []Slot
 	Condition Condition
+	// Era is the latest that any of its voters is in, or zero.
+	Era uint64
 	// LacksRecord means that it has stopped, and a record of it is lost or in doubt.
 	LacksRecord bool
 	// Stuck means that its last survey has shown why it cannot restart by itself.

@@ -38,7 +38,7 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 			kept = append(kept, g)
 		}
 		g.Condition, g.Behind = conditionOf(seen), seen.CheckUpToDate()
-		g.LacksRecord = seen.LacksRecord()
+		g.Era, g.LacksRecord = seen.Era, seen.LacksRecord()
 		g.Stuck = slices.ContainsFunc(seen.Running(), func(p admin.Process) bool { return slices.ContainsFunc(p.Status.Doubts, evidence.DoubtKind.Lasts) })
 		g.Slots = append(g.Slots, make([]Slot, max(len(seen.Slots)-len(g.Slots), 0))...) // it may have been widened meanwhile
 		for _, p := range seen.Running() {

@@ -111,11 +111,14 @@ func (o *Operator) recover(ctx context.Context, l *Layout, group int) error {
 	case part.Lossy:
 		how, err = " with no records", o.confirmed.checkWitness(l, part)
 	}
-	if err == nil {
-		err = recovery.Recover(ctx, o.client, plan)
+	if err != nil {
+		return err
+	} else if part.Lossy && !part.InDoubt {
+		part.EndsErasUpTo = o.confirmed.lastEra
 	}
-	if err == nil {
-		o.Report("%s has restarted%s", witness.GroupName(group), how)
+	if err := recovery.Recover(ctx, o.client, plan); err != nil {
+		return err
 	}
-	return err
+	o.Report("%s has restarted%s", witness.GroupName(group), how)
+	return nil
 }

@@ -31,6 +31,8 @@ type TakeOver struct {
 	// Doubted are the groups that will then count as having lost writes, since their voters do not attest their logs.
 	// Short are those that have too few voters left to have every write.
 	Doubted, Short []int
+
+	lastEra uint64 // of any data group
 }
 
 func (t *TakeOver) Error() string {
@@ -82,6 +84,9 @@ func (o *Operator) planTakeOver(ctx context.Context, l *Layout) *TakeOver {
 	}
 	var restarted []int
 	for _, g := range l.Groups {
+		if !witness.Is(g.Number) {
+			t.lastEra = max(t.lastEra, g.Era)
+		}
 		switch {
 		case !t.Forgets || witness.Is(g.Number) || g.shape().Commits(g.count(func(s Slot) bool { return l.refuge(s).Seated })):
 		case g.shape().Commits(l.awake(g)):
@@ -91,6 +96,9 @@ func (o *Operator) planTakeOver(ctx context.Context, l *Layout) *TakeOver {
 		}
 	}
 	for _, f := range recovery.Survey(ctx, o.client, restarted) { // their processes may only have given up their incarnations
+		if f.Err == nil && len(f.Survey.Lineage) > 0 {
+			t.lastEra = max(t.lastEra, f.Survey.Lineage[len(f.Survey.Lineage)-1].Era)
+		}
 		switch {
 		case f.Err == nil && (f.Survey.Attested || f.Survey.Serving):
 		case f.Err == nil && !hasThreeDisks(f.Survey):

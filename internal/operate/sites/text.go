@@ -65,9 +65,6 @@ func (t *TakeOver) Print(p admin.Printer) {
 			"If none will start, waiting for %s loses nothing.\n", p.Alarm("Too few disks:"), someGroups(t.Short), t.Left, t.Lost)
 	}
 	p.Printf("%s nobody has told %s to go on without %s, or will. Otherwise both zones serve, and one's writes are lost.\n", p.Alarm("On your word:"), t.Lost, t.Left)
-	if t.Forgets {
-		p.Printf("Nothing can fence %s, so switch it off if you can. ", t.Lost)
-	}
 	p.Printf("Until %s has returned, new writes are only in %s.\n\n", t.Lost, t.Left)
 }
 

@@ -90,6 +90,8 @@ type Roster struct {
 	// AccountedEra is that of a recover which, like all before it, lost nothing, closed the group to aliases or has been repaired.
 	// An older build does not keep it, which only makes a repair of aliases more careful.
 	AccountedEra uint64 `json:"accounted_era,omitzero"`
+	// GivenUp is set in a witness that has gone on without the zone of its majority. An older build does not keep it, and then latches.
+	GivenUp GivenUp `json:"given_up,omitzero"`
 	// BeganAccounted means that the first founding was a form, or closed the group to aliases, at feature level 4. Any other may
 	// have been a recover from empty disks that did not. An older build does not keep this either.
 	BeganAccounted bool `json:"began_accounted,omitzero"`

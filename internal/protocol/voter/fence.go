@@ -48,6 +48,13 @@ func (m *member) servesClients() bool {
 	return m.needsRecords() || records != nil && records.Len() > 0
 }
 
+// wasGivenUp reports whether this is a witness that a later roster has left behind with its zone, and that has served no new era since.
+// A latch would only stop the other zone when the cut heals.
+func (m *member) wasGivenUp(later *roster.Roster) bool {
+	records := m.Sessions.Records()
+	return records != nil && later.GivenUp.Covers(m.me.Era, records.LastOwner())
+}
+
 // driveFenceTest may stop the member. The others believe a fork only from a seated boot key, which a latch gives up.
 func (m *member) driveFenceTest() {
 	switch t := &m.fence; {

@@ -42,6 +42,16 @@ func (t *Table) Len() (n int) {
 	return n
 }
 
+// LastOwner returns the latest era that owns a record.
+func (t *Table) LastOwner() (era uint64) {
+	for _, g := range t.groups {
+		for _, r := range g.records {
+			era = max(era, r.Owner.Era)
+		}
+	}
+	return era
+}
+
 func (t *Table) find(q *Request) *kept {
 	if g := t.groups[q.Group]; g != nil {
 		for _, r := range g.records {
