@@ -17,15 +17,19 @@ The wait for receipts to stop was meant for an era that is known to have ended. 
 | `fenced` for witnesses too | Nothing fences a witness, so a cloned namespace would become a second fleet |
 
 The wait decides only when. `spec/witness.pml` lets a roll call begin at any moment, and the simulator's random runs set the wait to zero.
-A fenced survey now probes the voters that it misses, so that those which are shown dead cost no wait.
+A fenced survey now probes the voters that it misses, so that those which are shown dead cost no wait. It also waits for them as any other survey does.
+At first it did so only while they were a quorum. When the pause ended, the first original's answer then ended the survey, and copies got the other two slots a millisecond before their originals spoke.
+
+The first version went only by the witnesses' word, and **its second run on real processes was still waiting after 75 s.** A witness had elected a leader, and then handed back to its preferred one. A new leader cannot know of earlier receipts, so each election began the minute again.
+Now a coordinator also adds up the time between its own surveys, until two running find a new receipt. An election shows in one survey, and an era that serves in all.
 
 `manifests --network pod` refuses a `fleet.toml` with no `roll_call`, and `init --kubernetes` writes none unless it is given one. Every earlier file has the line, so no fleet that exists is refused.
 
 ## What it costs
-Nothing for a write. Three pods at new addresses are down for a minute, where it was a few seconds. A witness's election begins that minute again.
+Nothing for a write. Three pods at new addresses are down for a minute, where it was a few seconds.
 
 The outside check has both cases on real processes under load. In `fenced-addresses-ext4`, three voters that lost power were ready at new addresses after 61.6 s, and the aim was 75. `fenced-pause` bans the copies throughout a pause of 40 s.
 
 With the minute, the copies of `witnessed-copies` and `features-copies` no longer fence their originals, which are cut off for 20 s at most. `fenced-pause` ends with a pause in which they do.
 
-Tests: `TestAFencedGroupOutwaitsAPauseOfFortySeconds`, `TestAFencedGroupWaitsItsMinuteOnlyForVotersThatMayBeAlive` and `TestThePodNetworkNeedsAChoiceOfRollCall`.
+Tests: `TestAFencedGroupOutwaitsAPauseOfFortySeconds`, `TestCopiesThatHaveLongBeenCutOffOutwaitAPauseToo`, `TestAFencedGroupsMinuteOutlastsItsWitnessesElections`, `TestAFencedGroupWaitsItsMinuteOnlyForVotersThatMayBeAlive` and `TestThePodNetworkNeedsAChoiceOfRollCall`.

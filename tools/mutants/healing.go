@@ -15,6 +15,12 @@ var healingMutants = []mutant{
 		{"protocol/evidence/verdict.go", "apart.MayRunUnseen && !policy", "!policy"},
 		{"protocol/evidence/verdict.go", "apart.Doubts[0].Text", `"some are silent"`},
 	}},
+	{"healing: a witness's election begins the minute again", "TestAFencedGroupsMinuteOutlastsItsWitnessesElections", []edit{
+		{"tuning/timers/lull.go", "!(l.wasRecent && next.wasRecent)", "!next.wasRecent"},
+	}},
+	{"healing: the minute runs while the originals serve", "TestCopiesThatHaveLongBeenCutOffOutwaitAPauseToo", []edit{
+		{"tuning/timers/lull.go", " && !(l.wasRecent && next.wasRecent)", ""},
+	}},
 	{"healing: a voter that restarts goes on counting as silent", "operate/heirs.TestAnHeirWaitsForOneIncumbentsWholeSilence", []edit{
 		{"operate/heirs/vigil.go", " || s.report == silent && s.incumbent != w.incumbent", ""},
 	}},

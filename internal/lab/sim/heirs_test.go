@@ -112,3 +112,32 @@ func TestAFencedGroupWaitsItsMinuteOnlyForVotersThatMayBeAlive(t *testing.T) {
 		kept()
 	})
 }
+
+// A witness's new leader knows of no silence from before its election.
+func TestAFencedGroupsMinuteOutlastsItsWitnessesElections(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.FencedRollCall, w.Timing.Pause = true, timers.Default().Pause
+		five := atRestWithWitnesses(w, 2)
+		var moved *Process
+		for _, p := range five[:3] {
+			p.Vanish()
+			moved = p.Twin(p.Dir)
+		}
+		w.Run(35 * second)
+		w.Witnesses[0].Leader().Restart()
+		w.Require("they serve within 75 s", w.Within(40*second, moved.Seated))
+	})
+}
+
+func TestCopiesThatHaveLongBeenCutOffOutwaitAPauseToo(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		w.FencedRollCall, w.Timing.Pause = true, timers.Default().Pause
+		five := atRestWithWitnesses(w, 2)
+		copies := copiesApart(w, five[:3]...)
+		w.Rejecting = false
+		w.Run(90 * second)
+		pause(five[:3]...)
+		w.Throughout(40*second, "no copy is seated", func() bool { return !slices.ContainsFunc(copies, (*Process).Seated) })
+		resume(five[:3]...)
+	})
+}

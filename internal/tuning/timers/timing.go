@@ -8,7 +8,7 @@
 //	disk.go               how timeouts grow on slow disks
 //	heartbeat.go          a leader's silences, and election.go a follower's wait, which follows rhythm.go
 //	handoff.go            a claimant's pace, and a leader's wait for incumbents and learners
-//	outage.go             surveys and roll calls
+//	outage.go             surveys and roll calls, and lull.go a fenced one's wait
 //	rounds.go             rounds, syncs and snapshots
 package timers
 
