@@ -32,4 +32,4 @@ The outside check has both cases on real processes under load. In `fenced-addres
 
 With the minute, the copies of `witnessed-copies` and `features-copies` no longer fence their originals, which are cut off for 20 s at most. `fenced-pause` ends with a pause in which they do.
 
-Tests: `TestAFencedGroupOutwaitsAPauseOfFortySeconds`, `TestCopiesThatHaveLongBeenCutOffOutwaitAPauseToo`, `TestAFencedGroupsMinuteOutlastsItsWitnessesElections`, `TestAFencedGroupWaitsItsMinuteOnlyForVotersThatMayBeAlive` and `TestThePodNetworkNeedsAChoiceOfRollCall`.
+Tests: `TestAFencedGroupOutwaitsAPauseOfFortySeconds`, `TestVotersThatHaveLongBeenCutOffOutwaitAPauseToo`, `TestAFencedGroupsMinuteOutlastsItsWitnessesElections`, `TestAFencedGroupWaitsItsMinuteOnlyForVotersThatMayBeAlive` and `TestThePodNetworkNeedsAChoiceOfRollCall`.

@@ -18,8 +18,11 @@ var healingMutants = []mutant{
 	{"healing: a witness's election begins the minute again", "TestAFencedGroupsMinuteOutlastsItsWitnessesElections", []edit{
 		{"tuning/timers/lull.go", "!(l.wasRecent && next.wasRecent)", "!next.wasRecent"},
 	}},
-	{"healing: the minute runs while the originals serve", "TestCopiesThatHaveLongBeenCutOffOutwaitAPauseToo", []edit{
+	{"healing: the minute runs while the originals serve", "TestVotersThatHaveLongBeenCutOffOutwaitAPauseToo", []edit{
 		{"tuning/timers/lull.go", " && !(l.wasRecent && next.wasRecent)", ""},
+	}},
+	{"healing: the first to wake ends a fenced survey", "TestAFencedGroupOutwaitsAPauseOfFortySeconds", []edit{
+		{"protocol/evidence/verdict.go", "v.Unaccounted = apart.Unaccounted", "if apart.MayRunUnseen { v.Unaccounted = apart.Unaccounted }"},
 	}},
 	{"healing: a voter that restarts goes on counting as silent", "operate/heirs.TestAnHeirWaitsForOneIncumbentsWholeSilence", []edit{
 		{"operate/heirs/vigil.go", " || s.report == silent && s.incumbent != w.incumbent", ""},

@@ -72,15 +72,19 @@ func TestAnHeirThatHasALogComesBackFromAPowerCut(t *testing.T) {
 	})
 }
 
+func pauseBesideCopies(originals []*Process) (copies []*Process) {
+	pause(originals...)
+	for _, p := range originals {
+		copies = append(copies, p.Twin(p.Dir.Copy()))
+	}
+	return copies
+}
+
 func TestAFencedGroupOutwaitsAPauseOfFortySeconds(t *testing.T) {
 	trialScenario(t, func(w *World) {
 		w.FencedRollCall, w.Timing.Pause = true, timers.Default().Pause
 		five, kept := atRestWithWitnesses(w, 2), save(w, "saved")
-		pause(five[:3]...)
-		var copies []*Process
-		for _, p := range five[:3] {
-			copies = append(copies, p.Twin(p.Dir.Copy()))
-		}
+		copies := pauseBesideCopies(five[:3])
 		noneSeated := func() bool { return !slices.ContainsFunc(copies, (*Process).Seated) }
 		w.Throughout(40*second, "no copy is seated", noneSeated)
 		waitsBecause(w, copies[0], "after a minute")
@@ -129,15 +133,16 @@ func TestAFencedGroupsMinuteOutlastsItsWitnessesElections(t *testing.T) {
 	})
 }
 
-func TestCopiesThatHaveLongBeenCutOffOutwaitAPauseToo(t *testing.T) {
+func TestVotersThatHaveLongBeenCutOffOutwaitAPauseToo(t *testing.T) {
 	trialScenario(t, func(w *World) {
 		w.FencedRollCall, w.Timing.Pause = true, timers.Default().Pause
 		five := atRestWithWitnesses(w, 2)
-		copies := copiesApart(w, five[:3]...)
-		w.Rejecting = false
+		w.Isolate(five[3:]...)
 		w.Run(90 * second)
-		pause(five[:3]...)
+		copies := pauseBesideCopies(five[:3])
+		w.Heal()
 		w.Throughout(40*second, "no copy is seated", func() bool { return !slices.ContainsFunc(copies, (*Process).Seated) })
+		w.Require("they fence their originals after the minute", w.Within(35*second, copies[0].Seated))
 		resume(five[:3]...)
 	})
 }
