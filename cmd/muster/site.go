@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
@@ -66,7 +68,9 @@ type siteFlags struct {
 	Site    string        `arg:"" name:"zone" help:"A zone, or one host."`
 	Timeout time.Duration `default:"10m" help:"How long to wait for each voter (default: ${default})."`
 
-	confirm string // only lose has the flag
+	// Only lose has these.
+	confirm string
+	more    []string
 }
 
 // run carries out one of those commands, and then prints what done says of the fleet.
@@ -82,7 +86,7 @@ func (c *siteFlags) run(
 		if c.confirm != "" {
 			args = append(args, "--confirm="+c.confirm)
 		}
-		return relaySite(ctx, f, append(args, "--", c.Site)...)
+		return relaySite(ctx, f, slices.Concat(args, []string{"--", c.Site}, c.more)...)
 	}
 	f, err = consult(ctx, f, false)
 	if err != nil {
@@ -127,12 +131,20 @@ func (c *siteDrainCmd) Run(ctx context.Context, parent *siteCmd) error {
 
 type siteLoseCmd struct {
 	siteFlags
-	Confirm string `placeholder:"PLAN" help:"For one of two zones, carry out the plan with this name. Without it the command shows the plan, and changes nothing."`
+	More    []string `arg:"" optional:"" name:"others" help:"More zones or hosts that are down too."`
+	Confirm string   `placeholder:"PLAN" help:"For one of two zones, carry out the plan with this name. Without it the command shows the plan, and changes nothing."`
 }
 
 func (c *siteLoseCmd) Run(ctx context.Context, parent *siteCmd) error {
-	c.confirm = c.Confirm
-	err := c.run(ctx, parent, "lose", (*sites.Operator).Lose, func(*sites.Layout) string {
+	c.confirm, c.more = c.Confirm, c.More
+	all := append([]string{c.Site}, c.More...)
+	lose := func(o *sites.Operator, ctx context.Context, _ string) (*sites.Layout, error) {
+		return o.LoseAll(ctx, all...)
+	}
+	err := c.run(ctx, parent, "lose", lose, func(*sites.Layout) string {
+		if len(c.More) > 0 {
+			return fmt.Sprintf("Every group serves without %s. Run `muster site return` for each, once it is back.", strings.Join(all, " and "))
+		}
 		return fmt.Sprintf("Every group serves without %s. Once it is back, run `%s`.", c.Site, c.command(parent, "return"))
 	})
 	plan, unconfirmed := errors.AsType[*sites.TakeOver](err)

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
@@ -43,21 +42,6 @@ func (s *scene) awaitHeirsOf(host string) {
 	})
 }
 
-// followAdvice runs the command that status prints, once that is of some kind.
-func (s *scene) followAdvice(kind string) {
-	s.t.Helper()
-	var words []string
-	s.Await("status advises "+kind, func() error {
-		out, _ := s.Run("status")
-		words = strings.Fields(regexp.MustCompile(`(?m)^\s+muster ` + kind + ` .*$`).FindString(out))
-		if len(words) == 0 {
-			return fmt.Errorf("it says:\n%s", out)
-		}
-		return nil
-	})
-	s.MustRun(words[1], words[2:]...)
-}
-
 func TestHeirsReplaceADeadHostAndGiveItsSlotsBack(t *testing.T) {
 	play(t, 2, tenHosts, func(s *scene) {
 		s.healAfter(20) // so that a host whose power is cut has time to start
@@ -68,6 +52,7 @@ func TestHeirsReplaceADeadHostAndGiveItsSlotsBack(t *testing.T) {
 		})
 		s.AwaitStatus("passed to", host+" fell silent")
 		s.MustFail("site return", "rebalance")
+		s.MustFail("no voter on "+host+" answers", "resize", "--groups", "6")
 
 		s.PowerOff(s.Outside(host)...) // witnesses of five slots now need their heirs
 		s.PowerOn(s.Outside(host)...)
@@ -75,12 +60,12 @@ func TestHeirsReplaceADeadHostAndGiveItsSlotsBack(t *testing.T) {
 
 		s.withoutOutage(func() {
 			s.PowerOn(host)
-			s.followAdvice("site return")
+			s.obey("site return")
 			s.wantAsDeployed()
 			s.PowerOff(host) // the heirs' files are superseded now
 			s.must(os.RemoveAll(s.Dir(host)))
 			s.awaitHeirsOf(host)
-			s.followAdvice("host remove")
+			s.obey("host remove")
 		})
 		s.Reload()
 		s.wantAsDeployed()

@@ -7,10 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
-	"time"
 
-	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 )
 
@@ -45,7 +46,7 @@ func TestTheOnlyGroupRestartsAndIsFoundOnceItsVotersHaveAllMoved(t *testing.T) {
 	f.AwaitStatus("1 of 1 group serving, 5 of 5 voters")
 }
 
-func TestOpenBugAGroupAndItsWitnessThatAllMoveAtOnceDoNotMeet(t *testing.T) {
+func TestAGroupAndItsWitnessThatAllMoveAtOnceMeetOnlyByTheFile(t *testing.T) {
 	f := boot(t, 1)
 	all := slices.Concat(f.Witnesses[0], f.groups[0])
 	rig.Kill(all...)
@@ -53,6 +54,17 @@ func TestOpenBugAGroupAndItsWitnessThatAllMoveAtOnceDoNotMeet(t *testing.T) {
 	for _, p := range all {
 		moved = append(moved, f.Start(f.Beside(p.Place)))
 	}
-	time.Sleep(2 * aWhile)
-	openbug.Shows(t, rig.NoneReady(moved...)() == nil, "ten voters run on their own disks, and none serves")
+	f.Throughout(2*aWhile, "none is ready", rig.NoneReady(moved...))
+	out, _ := f.Run("status")
+	must(t, rig.Says(out, "correct their addresses in fleet.toml", "muster apply --force"))
+	text := string(require.File(t, f.Config.Dir, "fleet.toml"))
+	for i, p := range all {
+		text = strings.Replace(text, strconv.Quote(p.Addr()), strconv.Quote(moved[i].Addr()), 1)
+	}
+	must(t, os.WriteFile(filepath.Join(f.Config.Dir, "fleet.toml"), []byte(text), 0o644))
+	f.MustRun("apply", "--force")
+	rig.RestartAll(moved)
+	f.AwaitReady(moved...)
+	f.Reload()
+	f.expectServing(0)
 }

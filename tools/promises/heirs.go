@@ -90,6 +90,7 @@ func recreateThree(float64) {
 	sleep(2)
 	countFault("make three voters anew")
 	v, began := w.victims(0, false)[:3], now()
+	freeze(v...) // or one might see its disk fail, and say so to the others
 	powerOff(ips(v)...)
 	var disks []string
 	for _, x := range v {

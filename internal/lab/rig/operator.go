@@ -157,3 +157,28 @@ func (f *Fleet) BackUpAndRestore() {
 	plan := f.MustRun("restore", "--from", folder)
 	f.MustRun("restore", append([]string{"--from", folder}, strings.Fields(plan[strings.LastIndex(plan, "--confirm"):])[:2]...)...)
 }
+
+// Obey waits until status prints a command that begins with some words, and runs just what it has printed.
+// It goes on with each such command that the last has printed, such as a plan's confirmation, and returns the last output.
+func (f *Fleet) Obey(words string) (out string, err error) {
+	f.t.Helper()
+	printed := regexp.MustCompile(`(?m)^\s+muster (` + words + ` .*)$`)
+	var match []string
+	f.Await("status advises "+words, func() error {
+		out, _ = f.Run("status")
+		match = printed.FindStringSubmatch(out)
+		if match == nil {
+			return fmt.Errorf("it says:\n%s", out)
+		}
+		return nil
+	})
+	for {
+		line := match[1]
+		args := strings.Fields(line)
+		out, err = f.Run(args[0], args[1:]...)
+		match = printed.FindStringSubmatch(out)
+		if match == nil || PlanIn(line) != "" || match[1] == line {
+			return out, err
+		}
+	}
+}

@@ -25,7 +25,7 @@ func diagnose(c *admin.Client, g *admin.Group, r *Report, lost map[string]bool) 
 		}
 	}
 	if g.IsWitness() {
-		add(witnessProblem(c, g))
+		add(witnessProblem(c, g, r.everyGroup()...))
 	} else {
 		add(groupProblem(c, g, r.Witnesses...))
 	}
@@ -113,6 +113,10 @@ func groupProblem(c *admin.Client, g *admin.Group, witnesses ...*admin.Group) ad
 		p.Many = admin.Remedy{What: "groups have no leader", Advice: "Each goes on by itself when three live voters can reach each other, or all five slots have a process.", Command: ""}
 	case g.Health == admin.Unavailable && g.CountSlots(admin.Process.Withholds) == 0 && g.CountSlots(isHiddenByDNS) == 0:
 		p.What, p.Command = "none of its voters answers, so its sessions are unavailable", ""
+		p.Advice = "If they run elsewhere, correct their addresses in fleet.toml, run `muster apply --force`, and restart them."
+		if kube.IsPodName(fleet.HostOf(g.Slots[0].Addr)) || g.IsWitness() {
+			p.Advice = ""
+		}
 		p.Many = admin.Remedy{What: "groups have no voter that answers, so their sessions are unavailable"}
 	default:
 		return admin.Problem{}

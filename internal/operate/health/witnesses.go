@@ -28,17 +28,16 @@ func diagnoseWitness(c *admin.Client, g *admin.Group, r *Report, lost map[string
 	return problems
 }
 
-// witnessProblem is groupProblem for a witness.
-func witnessProblem(c *admin.Client, g *admin.Group) admin.Problem {
+// witnessProblem is groupProblem for a witness, among all the fleet's groups and witnesses.
+func witnessProblem(c *admin.Client, g *admin.Group, all ...*admin.Group) admin.Problem {
 	p := groupProblem(c, g)
 	p.Many = admin.Remedy{}
 	switch {
 	case g.Health == admin.Emptied:
 		p.Advice = "Check the mounts. Never restore a witness's disks. To start it again with no records, which its groups then replace:"
-	case g.Health == admin.Latched && g.LacksFiveSlots() && !c.Config.Local() && c.Config.Bundle() != nil:
-		down := g.Slots[slices.IndexFunc(g.Slots, func(p admin.Process) bool { return !p.Runs() })]
-		p.Advice = "Neither a restart nor a recovery can do without processes in five slots: start the missing voters. To go on without their hosts, run for each:"
-		p.Command = c.Command("site lose", "%s", fleet.HostOf(down.Addr))
+	case (g.Health == admin.Latched || g.Health == admin.Unavailable && doubts(g, evidence.SlotDown)) && g.LacksFiveSlots() && !c.Config.Local() && c.Config.Bundle() != nil:
+		p.Advice = "Neither a restart nor a recovery can do without processes in five slots: start the missing voters. To go on without their hosts:"
+		p.Command = c.Command("site lose", "%s", strings.Join(awaitedSites(c, append(all, g)), " "))
 	case !g.Answers() && p.What != "":
 		p.What, p.Advice, p.Command = "none of its voters answers", "If they are not running, start them:", c.Command("up", "--witnesses-only")
 		if kube.IsPodName(hostsOf(g)[0]) {
@@ -48,6 +47,25 @@ func witnessProblem(c *admin.Client, g *admin.Group) admin.Problem {
 		}
 	}
 	return p
+}
+
+// awaitedSites returns the hosts that keep some witnesses from restarting, or their zone if nothing answers there.
+// One command must name them all, since it waits for every witness.
+func awaitedSites(c *admin.Client, all []*admin.Group) (sites []string) {
+	dark := lostZones(all)
+	for _, g := range all {
+		for _, p := range g.Slots {
+			switch host := fleet.HostOf(p.Addr); {
+			case p.Runs() || g.Health.Serving() || !g.IsWitness():
+			case c.Config.Sites[p.Zone] == fleet.Lost || dark[p.Zone]:
+				sites = append(sites, p.Zone)
+			default:
+				sites = append(sites, host)
+			}
+		}
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
 }
 
 func hostsOf(g *admin.Group) (hosts []string) {
@@ -186,7 +204,7 @@ func unwitnessedProblem(c *admin.Client, g *admin.Group) admin.Problem {
 	}
 	many := admin.Remedy{What: "groups serve nobody, for lack of receipts from " + awaited}
 	if !strings.Contains(awaited, ",") && len(c.Config.WitnessesOf(g.Number)) > 1 {
-		p.Advice = "Start that witness: the record at the other was dropped while that was away. If it is gone for good, run:"
+		p.Advice = "Start that witness: the record at the other was dropped while that was away. If it is gone for good, and the group has waited for a minute, run:"
 		p.Command = c.Command("recover", "--all --dead %s", awaited)
 		many.Command = p.Command
 	}

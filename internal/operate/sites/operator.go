@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
@@ -101,6 +102,20 @@ func (o *Operator) Lose(ctx context.Context, site string) (*Layout, error) {
 	return o.makeUpFor(ctx, l, site)
 }
 
+// LoseAll is Lose for several sites, as when a witness lacks more than one host. Losing each alone would wait for the others.
+func (o *Operator) LoseAll(ctx context.Context, sites ...string) (*Layout, error) {
+	if len(sites) == 1 {
+		return o.Lose(ctx, sites[0])
+	}
+	l, err := o.lookAtLoss(ctx, sites...)
+	if err != nil {
+		return nil, err
+	} else if after := l.without(sites...); !after.hasLostOneOfTwo() {
+		return o.makeUpFor(ctx, after, strings.Join(sites, " "))
+	}
+	return nil, errors.New("a whole zone of two is lost by a plan, so name just one site at a time")
+}
+
 // goOnAlone returns once every group serves in the zone that is left.
 func (o *Operator) goOnAlone(ctx context.Context, l *Layout, site string) (*Layout, error) {
 	if l.lacksMajority() || o.Confirm != "" {
@@ -136,18 +151,21 @@ func (o *Operator) makeUpFor(ctx context.Context, l *Layout, site string) (*Layo
 	return nil, o.planTakeOver(ctx, l)
 }
 
-func (o *Operator) lookAtLoss(ctx context.Context, site string) (*Layout, error) {
+func (o *Operator) lookAtLoss(ctx context.Context, sites ...string) (*Layout, error) {
 	for began := time.Now(); ; admin.Pause(ctx, settleTime/20) {
 		waited := time.Since(began)
 		l, err := o.Look(ctx)
-		if err == nil {
-			err = l.checkKnown(site)
-		}
 		if err != nil {
 			return nil, err
 		}
-		switch err := l.CheckLoss(site); {
-		case err == nil && l.with(site, fleet.Lost).isAllHeard():
+		for _, site := range sites {
+			if err := l.checkKnown(site); err != nil {
+				return nil, err
+			}
+			err = cmp.Or(err, l.CheckLoss(site))
+		}
+		switch {
+		case err == nil && l.without(sites...).isAllHeard():
 			return l, nil
 		case waited < settleTime:
 		case err == nil || isPermanent(err) || waited > min(startTime, o.Patience):

@@ -47,6 +47,14 @@ func (l *Layout) CheckLoss(site string) error {
 	return nil
 }
 
+// without returns the layout in which some more sites are lost.
+func (l *Layout) without(sites ...string) *Layout {
+	for _, site := range sites {
+		l = l.with(site, fleet.Lost)
+	}
+	return l
+}
+
 // isAllHeard reports whether every slot that has a post outside the lost sites has a process there.
 func (l *Layout) isAllHeard() bool {
 	return !slices.ContainsFunc(l.Groups, func(g *Group) bool {

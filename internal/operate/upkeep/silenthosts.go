@@ -16,7 +16,7 @@ func CheckHostsAnswer(ctx context.Context, c *admin.Client, next *fleet.Config) 
 	for _, g := range c.LookTwice(ctx) {
 		for slot, p := range g.Slots {
 			host := fleet.HostOf(c.Config.Addr(g.Number, slot))
-			answers[host] = answers[host] || p.Runs()
+			answers[host] = answers[host] || p.Runs() && !g.IsInherited(c.Config, slot)
 		}
 	}
 	for _, addr := range slices.Concat(next.Voters[c.Config.Groups:next.Groups]...) {
