@@ -17,3 +17,4 @@ The rendezvous in `routes` now does the same job as `witnesslink/strays.go`, exc
 **Tests.** `TestAGroupAndItsWitnessThatHaveAllMovedMeetAfterAPowerCut`, `TestTheOnlyGroupRestartsAndIsFoundOnceItsVotersHaveAllMoved` and `TestTheOnlyGroupIsFoundThroughItsWitness`.
 
 **What is left has no fix inside Muster.** A process can dial only the addresses in its files, and nothing answers at any of those. The files are the same wherever the others have gone, so the first message needs a name that somebody else keeps current.
+Another model checked that, and moved it to [the limits](../../docs/limits.md#voters-that-all-take-new-names-at-once). The remedy had never been run, and also takes `apply --force` and a restart. `status` now says so.
