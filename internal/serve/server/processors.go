@@ -33,13 +33,12 @@ type processorTimes struct {
 // measure returns the load since the last call, and how long ago that was, or zero if Linux does not tell.
 func (m *processorMeter) measure() (load pace.Load, over time.Duration) {
 	var allowed unix.CPUSet
-	var own unix.Timespec
-	if unix.SchedGetaffinity(0, &allowed) != nil || unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &own) != nil {
+	if unix.SchedGetaffinity(0, &allowed) != nil {
 		return load, 0
 	}
 	before := m.last
 	m.last = readProcessorTimes(os.DirFS("/"), &allowed, time.Now())
-	m.last.own = time.Duration(own.Nano())
+	m.last.own = ownTime()
 	if before.at.IsZero() {
 		return load, 0
 	}
@@ -47,6 +46,13 @@ func (m *processorMeter) measure() (load pace.Load, over time.Duration) {
 	load.Machine, _ = m.last.busySince(before)
 	load.Own = float64(m.last.own-before.own) / float64(over)
 	return load, over
+}
+
+// ownTime returns the processor time that this process has used.
+func ownTime() time.Duration {
+	var own unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &own) // Linux always has this clock
+	return time.Duration(own.Nano())
 }
 
 func (t processorTimes) busySince(before processorTimes) (share float64, known bool) {

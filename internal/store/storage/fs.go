@@ -60,6 +60,7 @@ type File interface {
 	// Sync makes the contents durable, but not the name.
 	Sync() error
 	// Uncache has later reads of what has been synced, or has failed to be, come from the device.
+	// Those through this handle ask it for no more than they read.
 	Uncache() error
 	Stat() (Info, error)
 	Close()

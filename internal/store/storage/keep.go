@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -174,11 +175,12 @@ func (o *Writer) link(subdir string, found foundFile, name string) error {
 	if err := syncForeign(file); err != nil {
 		return err
 	}
-	r := &frameReader{file: file, path: from, size: found.info.Size, salt: found.salt}
+	r := &frameReader{file: steppedFile{file, o.dir}, path: from, size: found.info.Size, salt: found.salt}
+	r.in = bufio.NewReaderSize(nil, int(min(r.size, readSteps*o.dir.StepBytes)))
 	if _, err := r.preamble(found.name.kind()); err != nil {
 		return err
 	}
-	for r.seek(preambleBytes); r.offset < found.end; {
+	for r.offset < found.end {
 		if _, err := r.nextRequired(); err != nil {
 			return err
 		}
@@ -187,6 +189,20 @@ func (o *Writer) link(subdir string, found foundFile, name string) error {
 		}
 	}
 	return nil
+}
+
+// A device reads about readSteps times as fast as it writes.
+const readSteps = 2
+
+// A steppedFile gives way after each read, as a snapshot's writer does after each step.
+type steppedFile struct {
+	File
+	dir *Dir
+}
+
+func (f steppedFile) ReadAt(data []byte, offset int64) (int, error) {
+	defer f.dir.pace(0, true)
+	return f.File.ReadAt(data, offset)
 }
 
 // syncForeign syncs a file that something else has written. That proves nothing: Linux reports a failed write

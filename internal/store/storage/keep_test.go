@@ -370,3 +370,27 @@ func TestASinkIsNotGivenWhatItHasRefused(t *testing.T) {
 		}
 	}
 }
+
+// The device is shared, and what is read back at once delays the other voters' syncs.
+func TestKeepGivesWayBetweenItsReads(t *testing.T) {
+	disk := memfs.New()
+	w := populate(t, open(disk, "data", 1))
+	check(t, w.run(w.cycle, w.append, w.append, w.append))
+	w.close()
+	var unpaced, most, reads int
+	readsBack := false
+	w.dir = open(disk.Mount(func(op memfs.Op, path string) error {
+		if readsBack && op == memfs.Read && strings.HasSuffix(path, ".snapshot.new") {
+			unpaced, reads = unpaced+1, reads+1
+			most = max(most, unpaced)
+		}
+		return nil
+	}), "data", 2)
+	w.dir.StepBytes, w.dir.Pace = 8, func(int64, bool) { unpaced = 0 }
+	check(t, w.run(w.begin))
+	readsBack = true
+	check(t, w.run(w.keep))
+	if reads < 2 || most > 1 {
+		t.Errorf("of %d reads of the snapshot, %d followed each other with no pause", reads, most)
+	}
+}

@@ -174,7 +174,9 @@ func (f osFile) Sync() error {
 	return call("sync", f.Name(), func() error { return unix.Fdatasync(int(f.Fd())) })
 }
 
+// Uncache also ends this handle's read-ahead, by which the kernel may put 16 MiB at once before other voters' syncs.
 func (f osFile) Uncache() error {
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) // it only costs time
 	return call("fadvise", f.Name(), func() error { return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) })
 }
 
