@@ -316,6 +316,9 @@ func (c *conn) match(arrivals []arrival, now time.Duration) {
 		a.verdict = verdict
 		if i == len(arrivals)-1 {
 			c.spacing.noteAnswer(now - a.call.sentAt)
+			if verdict == answered && a.call.effect != judging {
+				c.backlog.noteAnswer(now-a.call.sentAt, g.throttles.waiting() > 0)
+			}
 		}
 		c.countReply(a.call, verdict, a.err, now)
 		heard = heard || verdict == answered && a.call.effect != judging

@@ -116,7 +116,7 @@ func (g *group) enqueue(ctx context.Context, c *call) error {
 	}
 	switch t := &g.throttles[c.terms.class]; {
 	case t.held.len > 0:
-		t.hold(c) // which wakes nobody
+		t.held.push(c) // which wakes nobody
 	case c.terms.class == PriorityEmergency && g.queue.len >= maxInFlight: // the voter cannot see this queue
 		g.queue.pushFront(c)
 	default:

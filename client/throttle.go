@@ -28,6 +28,9 @@ const (
 	liftAfter = 500 * time.Millisecond
 	// A call may wait for the window during the first part in holdShare of its time.
 	holdShare = 4
+	// Calls are held in about the order in which their time ends. So a search for those that are due
+	// stops after passing mostPassed that are not, except once in searchEvery.
+	mostPassed, searchEvery = 16, 250 * time.Millisecond
 )
 
 var errHeldBack = errors.New("the group refuses calls of this priority for lack of room")
@@ -38,7 +41,7 @@ type throttle struct {
 	refusedAt, pausedUntil time.Duration
 	// held wait for the window, and old also for that in backlog.go. Only while there is a window do those count as held back.
 	held, old  callList
-	nextExpiry time.Duration // no later than that of any that is held
+	searchedAt time.Duration // when they were last searched to their ends
 }
 
 // throttles are a group's, and classCounts a connection's attempts in flight. Both are by priority.
@@ -50,13 +53,6 @@ type (
 // hasRoom reports whether an attempt may be sent beside so many of its priority.
 func (t *throttle) hasRoom(inFlight int, now time.Duration) bool {
 	return t.window == 0 || now >= t.pausedUntil && inFlight < max(int(t.window), 1)
-}
-
-func (t *throttle) hold(c *call) { t.keep(&t.held, c) }
-
-func (t *throttle) keep(in *callList, c *call) {
-	in.push(c)
-	t.nextExpiry = min(t.nextExpiry, c.heldUntil())
 }
 
 // heldUntil is when a call fails if it is still held back. A write that may have been
@@ -97,24 +93,32 @@ func (t *throttle) pause(now time.Duration) {
 	}
 }
 
-// expire fails the calls that have been held for too long.
-func (ts *throttles) expire(now time.Duration) {
+// expire fails the calls that have been held for too long. It returns how many it has looked at.
+func (ts *throttles) expire(now time.Duration) (seen int) {
 	for i := range ts {
-		t := &ts[i]
-		if now < t.nextExpiry || t.window == 0 {
+		t, passes := &ts[i], mostPassed
+		if t.window == 0 {
 			continue
 		}
-		t.nextExpiry = math.MaxInt64
-		isDue := func(c *call) bool {
-			until := c.heldUntil()
-			if now < until {
-				t.nextExpiry = min(t.nextExpiry, until)
-			}
-			return now >= until
+		if now-t.searchedAt >= searchEvery {
+			t.searchedAt, passes = now, math.MaxInt
 		}
-		t.held.failIf(isDue, errHeldBack)
-		t.old.failIf(isDue, errHeldBack)
+		seen += expireHeld(&t.held, now, passes) + expireHeld(&t.old, now, passes)
 	}
+	return seen
+}
+
+func expireHeld(l *callList, now time.Duration, passes int) (seen int) {
+	for c := l.first; c != nil && passes > 0; seen++ {
+		next := c.next
+		if now >= c.heldUntil() {
+			l.remove(c).finish(nil, errHeldBack)
+		} else {
+			passes--
+		}
+		c = next
+	}
+	return seen
 }
 
 func (ts *throttles) held() (calls int) {
@@ -140,7 +144,7 @@ func (c *conn) released(now time.Duration) *callList {
 	for class := len(c.classes) - 1; class >= 0; class-- {
 		t := &c.group.throttles[class]
 		for t.held.len > 0 && t.held.first.isOld(now) {
-			t.keep(&t.old, t.held.remove(t.held.first))
+			t.old.push(t.held.remove(t.held.first))
 		}
 		switch {
 		case !t.hasRoom(c.classes[class], now):
@@ -164,11 +168,11 @@ func (c *conn) nextCall(now time.Duration) *call {
 		}
 		switch {
 		case call.isOld(now):
-			t.keep(&t.old, call)
+			t.old.push(call)
 		case t.held.len == 0 && t.hasRoom(c.classes[call.terms.class], now) && (t.window == 0 || t.old.len == 0):
 			return call
 		default:
-			t.hold(call)
+			t.held.push(call)
 		}
 	}
 	held := c.released(now)
@@ -186,6 +190,8 @@ func (c *conn) countSent(call *call) {
 	c.classes[class]++
 	if call.sentOld {
 		c.backlog.inFlight++
+	} else {
+		c.backlog.newAt = call.sentAt
 	}
 	call.windowUsed = c.group.throttles[class].used(c.classes[class])
 }
@@ -201,7 +207,7 @@ func (c *conn) countReply(call *call, v verdict, failure error, now time.Duratio
 	}
 	c.classes[class]--
 	if call.sentOld {
-		c.backlog.noteReply(now-call.sentAt, c.group.throttles.waiting() > 0)
+		c.backlog.noteReply(now, now-call.sentAt, c.group.throttles.waiting() > 0, c.group.throttles[class].window != 0)
 	}
 }
 

@@ -43,6 +43,7 @@ func (c *throttled) offer(ctx context.Context, calls int) (r *course) {
 // fill sends all that it may, and returns how many are then in flight.
 func (c *throttled) fill() int {
 	for call := c.nextCall(c.now); call != nil; call = c.nextCall(c.now) {
+		call.sentAt = c.now
 		c.inFlight.push(call)
 		c.countSent(call)
 	}

@@ -22,6 +22,7 @@ type async struct {
 	pipelines []*client.Pipeline[[]byte]
 	turn      int // the one for the next request
 	sent      int
+	most      int                        // calls in progress
 	busy      []*client.Pipeline[[]byte] // those with calls pending
 
 	calls []asked // by tag
@@ -40,8 +41,8 @@ type asked struct {
 	key    string
 }
 
-func newAsync(config bench.ClientConfig, clients []*client.Client) *async {
-	a := &async{config: config, deadlines: bench.Deadlines{Length: config.Deadline}}
+func newAsync(config bench.ClientConfig, clients []*client.Client, callers int) *async {
+	a := &async{config: config, most: max(callers, usualAsyncCalls), deadlines: bench.Deadlines{Length: config.Deadline}}
 	a.deadlines.Parent, a.close = context.WithCancel(context.Background())
 	for _, c := range clients[config.FirstConnection:][:config.Connections] {
 		p := client.Bytes(c).Pipeline()
@@ -52,7 +53,7 @@ func newAsync(config bench.ClientConfig, clients []*client.Client) *async {
 }
 
 func (a *async) Room() bool {
-	if len(a.calls)-len(a.free) >= mostAsyncCalls {
+	if len(a.calls)-len(a.free) >= a.most {
 		return false
 	}
 	for range a.pipelines {
@@ -64,8 +65,8 @@ func (a *async) Room() bool {
 	return false
 }
 
-// mostAsyncCalls bounds a lane's calls in progress. Any more wait in the schedule, and are timed from when they were due.
-const mostAsyncCalls = 4096
+// usualAsyncCalls bounds a lane's calls in progress, unless --callers is more. Any more wait in the schedule, and are timed from when they were due.
+const usualAsyncCalls = 4096
 
 // untimedRun is how many untimed requests in a row take one connection, so that they and their reservations share packets.
 const untimedRun = 128

@@ -142,7 +142,7 @@ func KeyPrefixes(m keyspace.Map) (prefixes []string) {
 // Open implements bench.Store.
 func (f *Fleet) Open(config bench.ClientConfig) bench.Client {
 	if f.async {
-		return newAsync(config, f.clients)
+		return newAsync(config, f.clients, int(f.callers.Limit))
 	}
 	return f.callers.Blocking(config, func(ctx context.Context, connection int, r *bench.Request) oracle.Answer {
 		return perform(ctx, f.clients[connection], r)
