@@ -14,7 +14,7 @@ up=$!
 trap 'kill $up; wait; rm -rf "$dir"' EXIT
 until grep -q Ready "$dir/up.log"; do kill -0 $up && sleep 0.2; done
 run() { "$muster" "$1" --dir "$dir/fleet" "${@:2}"; }
-resize() { run resize --groups "$1" | grep -E '^(That|Done)' | tr '\n' ' '; echo; }
+resize() { run resize --groups "$1" | grep -E '^(That|At this|Done)' | tr '\n' ' '; echo; }
 
 # usage prints the voters' CPU ticks, and the machine's count of datagrams sent.
 usage() {
