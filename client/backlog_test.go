@@ -48,8 +48,8 @@ func TestTheDelayOfAnOverloadDoesNotBecomeUsual(t *testing.T) {
 		c.offer(t.Context(), 2)
 		old, _ = c.roundTrip(25 * time.Millisecond)
 	}
-	if old > leastBacklogWindow {
-		t.Errorf("%d old calls were still sent at once", old)
+	if old != leastBacklogWindow {
+		t.Errorf("in the end %d old calls were sent at once", old)
 	}
 }
 
