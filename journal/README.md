@@ -104,6 +104,7 @@ and for [each series of runs](runs).
 
 ## Overload and abuse
 - [accounts](accounts.md): Accounts: charge a user, and not only a connection
+- [after-an-overload](after-an-overload.md): Where calls wait after an overload
 - [crowds](crowds.md): Crowds: handshakes go to callers who will still be there
 - [fairness](fairness.md): Fairness: weigh a command before reading it, and wait rather than refuse
 - [floods](floods.md): Floods: limiting handshakes that never authenticate

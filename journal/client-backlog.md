@@ -15,7 +15,7 @@ After a failover, the new leader's first round had everything that had piled up,
 | send nothing while the oldest call in flight is late | The leader could not see the overload, and so could not refuse by priority. |
 | **two queues, and a window for the old calls that follows the answers' delay** | Nothing fails that did not before. It is one rule for both cases. |
 
-A call is old after 40 ms. The window starts at 32 for a connection, and doubles with each round trip while answers take under one and a half times the quickest, plus 4 ms.
+[The window has since changed](after-an-overload.md). A call is old after 40 ms. The window starts at 32 for a connection, and doubles with each round trip while answers take under one and a half times the quickest, plus 4 ms.
 Old calls always keep a third of what is in flight, so they cannot starve. If the least window is slow too, the quickest time is raised, or one quick read would keep the window shut on a slow disk.
 
 Emergency calls, the client's own questions and the proxy's linked writes are never old.

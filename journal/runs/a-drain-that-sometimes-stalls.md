@@ -1,7 +1,7 @@
 # A drain that sometimes stalls for seconds
 
 The `drain` row (40 groups, 85,000 commands a second, 30 voters restart) had a write p99 of 0.27 to 0.38 s on `edbca18c`.
-Two runs with the quick suspicion and paced catch-up had 2.7 and 3.0 s. The cause has not been found.
+Two runs with the quick suspicion and paced catch-up had 2.7 and 3.0 s. [The causes were found later](../bugs/a-drain-stalls.md).
 
 These are all the runs since: `df3787ae` with switches, for 28 s each, in order, on two fresh machines of 32 cores. The client is always the new one.
 The voters stop at 10 s. No answer was wrong.
