@@ -67,6 +67,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 		giveUp(resp.Early)
 	case res.Status == session.NotKept:
 		giveUp(resp.ReplyNotKept)
+	case res.Status == session.WrongType && a.command.Kind == session.Watch:
+		giveUp("WRONGTYPE a pool cannot be watched, since no take or release would be noticed")
 	case res.Status == session.TooLate:
 		giveUp(tooLate)
 	case res.Status == session.Revoked && a.command.Kind != session.Atomic: // as any write of a transaction can be

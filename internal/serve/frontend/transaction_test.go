@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/session"
 )
 
 // converse sends commands one at a time, and returns the last reply.
@@ -92,6 +93,23 @@ func TestAWatchThatWasRefusedFailsItsTransaction(t *testing.T) {
 		}
 		if got := converse(w, b, inTransaction([]string{"SET", "k", "v"})...); got != "null-array" {
 			t.Errorf("%s: EXEC got %s", name, got)
+		}
+	}
+}
+
+// A pool's version changes with no take or release, so a transaction would run on what POOL.INFO had said before those.
+func TestAPoolCannotBeWatched(t *testing.T) {
+	for _, watch := range []string{"WATCH k", "WATCH k {k}b", "WATCH {k}b k", "WATCH {k}b k {k}c"} {
+		s, b := newService(2, Config{})
+		b.store.RaiseLevel(session.PoolsLevel)
+		w, other := dial(s), dial(s)
+		converse(other, b, strings.Fields("POOL.CREATE k 1 9"))
+		if got := converse(w, b, strings.Fields(watch)); !strings.HasPrefix(got, "-WRONGTYPE") {
+			t.Errorf("%s got %s", watch, got)
+		}
+		converse(other, b, strings.Fields("POOL.TAKE k session"))
+		if got := converse(w, b, inTransaction([]string{"DEL", "k"})...); got != "null-array" {
+			t.Errorf("after %s and a take, EXEC got %s", watch, got)
 		}
 	}
 }

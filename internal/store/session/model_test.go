@@ -357,6 +357,13 @@ func TestStoreAgreesWithModel(t *testing.T) {
 			"watch": func(t *rapid.T) {
 				op := m.drawOf(t, Get)
 				op.Kind = Watch
+				if m.sessions[string(op.Key)].typ == Pool {
+					if status := do(leader, op).Status; status != WrongType {
+						t.Fatalf("a Watch of a pool got %v", status)
+					}
+					do(follower, op)
+					return
+				}
 				m.watch(string(op.Key))
 				m.watches[len(m.watches)-1].version = do(leader, op).Version
 				do(follower, op)

@@ -108,7 +108,11 @@ func (s *Store) versionOf(key []byte) uint64 {
 	return s.absences.version(key)
 }
 
+// watch refuses a pool, whose version changes with no take or release.
 func (s *Store) watch(op *Op, res *Result) Status {
+	if _, _, status := s.findPool(op.Key); status == OK {
+		return WrongType
+	}
 	res.Key = op.Key
 	res.Version = s.versionOf(op.Key)
 	if res.Version == 0 {
