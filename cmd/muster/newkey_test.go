@@ -68,3 +68,19 @@ func TestAFolderThatMissedAShrinkMovesNothingToTheRetiredGroup(t *testing.T) {
 	f.backUp()
 	readCanaries(t, f.Fleet)
 }
+
+// A new key leaves the deed of a group that is down as a restore would that was killed before it had signed that.
+func TestTheRepeatOfAFinishedRestoreSignsTheDeeds(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.awaitHealth()
+	confirmed := f.planRestore(f.backUp())
+	f.MustRun("restore", confirmed...)
+	rig.Kill(f.voters[1]...)
+	f.MustRun("rotate", "operator", "--unchecked")
+	f.restart(func(*rig.Process) {}, 1)
+	f.awaitAll()
+	awaitStatus(f.Fleet, "no present operator has signed")
+	f.MustFail("has finished already", "restore", confirmed...)
+	f.awaitHealth()
+}

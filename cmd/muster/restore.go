@@ -72,7 +72,8 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		command += "   # with the same stream as its input"
 	}
 	if c.Confirm != "" && plan.HasFinished(c.Confirm) {
-		return fmt.Errorf("restore %s has finished already, so that is not the plan any more. Nothing has been changed", c.Confirm)
+		settleAfterRestore(ctx, client) // it may have been killed before that
+		return fmt.Errorf("restore %s has finished already, so that is not the plan any more. No session has been changed", c.Confirm)
 	}
 	if c.Confirm != plan.ID {
 		backups.PrintRestorePlan(printer(), plan)
@@ -89,15 +90,19 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	for _, loss := range losses {
 		fmt.Printf("The %v, which another session carries too.\n", loss)
 	}
-	signAfresh(ctx, f)
-	// Every session is saved and served. Followers may still be a moment behind.
-	settling, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	_ = health.Await(settling, client)
-	warnIfUnrecorded(ctx, client)
+	settleAfterRestore(ctx, client)
 	sessions, _, _ := b.Totals()
 	fmt.Printf("Restored %s into %s in %.1f s. The fleet is serving.\n", admin.Count(sessions, "session"), admin.Count(len(plan.Fleet), "group"), meter.elapsed())
 	return nil
+}
+
+// settleAfterRestore follows once every session is saved and served. It may be repeated.
+func settleAfterRestore(ctx context.Context, client *admin.Client) {
+	signAfresh(ctx, client.Config)
+	settling, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	_ = health.Await(settling, client) // followers may still be a moment behind
+	warnIfUnrecorded(ctx, client)
 }
 
 // String returns the flags as a shell would need them.

@@ -3,6 +3,7 @@
 package sites
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,6 +15,7 @@ import (
 	"example.com/muster/internal/lab/drill/drilltest"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
 )
 
 var twoZones = []string{"east", "west", "east", "west", "east", "west"}
@@ -29,13 +31,29 @@ func (s *scene) doWithout(zone string) (printed string) {
 
 func (s *scene) planWithout(zone string) string {
 	s.t.Helper()
-	s.AwaitStatus("neither of two zones serves alone", "site lose --dir "+s.Config.Dir+" "+zone)
-	plan, err := s.Run("site", "lose", zone)
+	plan, err := s.Run("site", s.soleAdvice("Zone "+zone+" does not answer")...)
 	s.Reload()
 	if err == nil || rig.PlanIn(plan) == "" || s.Config.Sites[zone] != fleet.InService {
 		s.t.Fatalf("the command has offered no plan, or has gone ahead without one:\n%s", plan)
 	}
 	return plan
+}
+
+var namedSiteCommand = regexp.MustCompile(`(?m)^ +muster site (\w+) --dir \S+ (\S+)$`)
+
+// soleAdvice waits until `status` gives a cause, and no other command than one `muster site`. It returns that command's arguments.
+func (s *scene) soleAdvice(cause string) (args []string) {
+	s.t.Helper()
+	s.Await("status has one cause and one command", func() error {
+		out := s.MustRun("status")
+		named := namedSiteCommand.FindStringSubmatch(out)
+		if named == nil || strings.Count(out, "    muster ") > 1 || strings.Contains(out, "muster recover") {
+			return errors.New(out)
+		}
+		args = named[1:]
+		return rig.Says(out, cause)
+	})
+	return args
 }
 
 func (s *scene) bringBack(zone string) {
@@ -90,7 +108,7 @@ func TestTheSecondOfTwoZonesIsLostWhileAHostOfTheFirstRestarts(t *testing.T) {
 func TestTwoZonesGoOnByThemselvesAfterACutAndWithoutAnyOneHost(t *testing.T) {
 	play(t, 2, twoZones, func(s *scene) {
 		s.must(s.Network.Partition(s.In("east"), s.In("west")))
-		s.AwaitStatus("0 of 2 groups serving")
+		s.soleAdvice("not each other")
 		s.must(s.Network.Heal())
 		s.Settle()
 		s.withoutOutage(func() {
@@ -189,5 +207,49 @@ func TestTheSecondOfTwoZonesIsGivenUpWhileItRunsAndItsReturnStopsNothing(t *test
 			s.must(s.Network.Plug(s.In("west")...))
 			s.bringBack("west")
 		})
+	})
+}
+
+func TestStatusLeadsThroughACutBetweenTwoZonesAndAnInterruptedTakeOver(t *testing.T) {
+	play(t, 2, twoZones, func(s *scene) {
+		s.must(s.Network.Partition(s.In("east"), s.In("west")))
+		lose := s.soleAdvice("not each other")
+		s.PowerOff(s.In(lose[1])...)
+		s.interrupt(func() error {
+			if !slices.ContainsFunc(s.look(), (*admin.Group).LacksRecord) {
+				return errors.New("no group has missed its records yet")
+			}
+			return nil
+		}, append(lose, "--confirm", rig.PlanIn(s.planWithout(lose[1])))...)
+		s.MustRun("pull")
+		lose = s.soleAdvice("not every group serves without it")
+		plan, _ := s.Run("site", lose...)
+		s.wantNoLoss(plan + s.site(append(lose, "--confirm", rig.PlanIn(plan))...))
+		s.must(s.Network.Heal())
+		s.PowerOn(s.In(lose[1])...)
+		s.site(s.soleAdvice("Once it is back")...)
+		s.wantAsDeployed()
+	})
+}
+
+func TestATakeOverNeedsEveryHostOfTheFirstZoneAndNotOfTheSecond(t *testing.T) {
+	playApart(t, twoZones, []string{"east", "east", "west", "west", "west", "west"}, func(s *scene) {
+		down := s.Config.HostAt(s.Config.Addr(0, slices.IndexFunc(s.Config.Voters[0], func(addr string) bool { return s.Config.HostAt(addr).Zone == "east" })))
+		s.PowerOff(append([]string{down.Name}, s.In("west")...)...)
+		plan, _ := s.Run("site", "lose", "west")
+		s.must(rig.Says(plan, "Too few disks"))
+		s.MustFail("Start any host that is down", "site", "lose", "west", "--confirm", rig.PlanIn(plan))
+		s.PowerOn(down.Name)
+		plan, _ = s.Run("site", "lose", "west")
+		s.site("lose", "west", "--confirm", rig.PlanIn(plan))
+		s.PowerOn(s.In("west")...)
+		s.bringBack("west")
+
+		far := s.Config.HostAt(s.Config.Addr(0, slices.IndexFunc(s.Config.Voters[0], func(addr string) bool { return s.Config.HostAt(addr).Zone == "west" })))
+		s.PowerOff(far.Name)
+		s.withoutOutage(func() {}) // so the other far voter has the bases
+		s.PowerOff(s.In("east")...)
+		plan, _ = s.Run("site", "lose", "east")
+		s.wantNoLoss(plan + s.site("lose", "east", "--confirm", rig.PlanIn(plan)))
 	})
 }

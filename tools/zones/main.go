@@ -3,6 +3,7 @@
 //	go run ./tools/zones -groups 4 -round-trip 10ms homes    a write's latency, with and without a delay between sites
 //	go run ./tools/zones -groups 10 loss                     the longest call as each zone goes dark, is lost and returns
 //	go run ./tools/zones -groups 40 power-cut                how long `muster site lose` takes to end an outage
+//	go run ./tools/zones -groups 40 -losses 3 two-zones      in two zones: that latency, and how long the loss of each lasts
 package main
 
 import (
@@ -22,6 +23,7 @@ var (
 	groups    = flag.Int("groups", 4, "how many groups")
 	rate      = flag.Int("rate", 600, "writes a second")
 	roundTrip = flag.Duration("round-trip", 10*time.Millisecond, "between east and west; north is three times as far from both")
+	losses    = flag.Int("losses", 1, "of each of two zones")
 	duration  = flag.Duration("duration", 10*time.Second, "of each measurement of latency")
 )
 
@@ -31,7 +33,7 @@ type site struct {
 	rig.Program
 }
 
-var scenes = map[string]func(site){"homes": site.homes, "loss": site.loss, "power-cut": site.powerCut}
+var scenes = map[string]func(site){"homes": site.homes, "loss": site.loss, "power-cut": site.powerCut, "two-zones": site.twoZones}
 
 func main() {
 	flag.Parse()
@@ -39,7 +41,7 @@ func main() {
 	defer stop()
 	program, scene := rig.Program{Ctx: ctx}, scenes[flag.Arg(0)]
 	if scene == nil {
-		program.Fatalf("name a scene: homes, loss or power-cut")
+		program.Fatalf("name a scene: homes, loss, power-cut or two-zones")
 	}
 	if !rig.Isolated() {
 		code, err := rig.Isolate(ctx)
@@ -53,7 +55,13 @@ func main() {
 	program.Must(rig.Build(options.Binary))
 	options.Network, err = rig.NewNetwork()
 	program.Must(err)
-	zones := rig.New(program, options).Deploy([]string{"east", "west", "north", "east", "west", "north"})
+	deploy := func(f *rig.Fleet) *rig.Zones {
+		return f.Deploy([]string{"east", "west", "north", "east", "west", "north"})
+	}
+	if flag.Arg(0) == "two-zones" {
+		deploy = deployInTwoZones
+	}
+	zones := deploy(rig.New(program, options))
 	stolen := bench.WatchStealing()
 	scene(site{zones, program})
 	fmt.Printf("the host stole %.2f cores\n", stolen())

@@ -3,11 +3,13 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
 )
 
 // settling is longer than a preferred voter must be healthy before it is handed leadership.
@@ -104,4 +106,49 @@ func (s site) powerCut() {
 	l.readBack()
 	fmt.Printf("every group has served its last saved writes after %.1f s\n", time.Since(began).Seconds())
 	s.Must(command.Wait())
+}
+
+// twoZones is for the fleet of deployInTwoZones.
+func (s site) twoZones() {
+	l := s.loadEveryGroup()
+	measure := func(what string) {
+		l.during(func() { time.Sleep(settling) })
+		for range 3 {
+			fmt.Printf("%-22s updates: %v\n", what, l.during(func() { time.Sleep(*duration) }))
+		}
+	}
+	if *roundTrip > 0 {
+		measure("no delay")
+		s.Must(s.Network.Separate(s.In("east"), s.In("west"), *roundTrip))
+		fmt.Printf("round trips to the west: %v\n", s.roundTrips())
+		measure("with the delay")
+	}
+	for round := range 2 * *losses {
+		zone := []string{"east", "west"}[round%2]
+		l.during(func() { time.Sleep(2 * time.Second) })
+		s.PowerOff(s.In(zone)...)
+		plan, _ := s.Run("site", "lose", zone)
+		began := time.Now()
+		var command errgroup.Group
+		command.Go(func() error { _, err := s.Run("site", "lose", zone, "--confirm", rig.PlanIn(plan)); return err })
+		l.readBack()
+		served := time.Since(began)
+		s.Must(command.Wait())
+		ended := time.Since(began)
+		s.PowerOn(s.In(zone)...)
+		began = time.Now()
+		s.MustRun("site", "return", zone)
+		s.Settle()
+		fmt.Printf("without %s every last write is served after %.1f s, and the command ends after %.0f. The return takes %.0f\n",
+			zone, served.Seconds(), ended.Seconds(), time.Since(began).Seconds())
+	}
+}
+
+func deployInTwoZones(f *rig.Fleet) *rig.Zones {
+	zones := []string{"east", "east", "east", "west", "west", "west"}
+	var witnessHosts []string
+	for i, zone := range []string{"east", "east", "west", "west", "west", "west"} {
+		witnessHosts = append(witnessHosts, f.Network.Hosts[len(zones)+i]+"@"+zone)
+	}
+	return f.Deploy(zones, "--witness-hosts", strings.Join(witnessHosts, ","))
 }

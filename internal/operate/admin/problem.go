@@ -22,6 +22,10 @@ type Problem struct {
 	Advice   string   `json:"advice,omitzero"`
 	Command  string   `json:"command,omitzero"`
 
+	// IsStop means that it says why its group does not serve. Zone is set if it is about a whole zone, or a voter of one in which nothing answers.
+	IsStop bool   `json:"-"`
+	Zone   string `json:"-"`
+
 	// Many words the problem for several groups at once. Problems with the same many are
 	// merged, and its what then follows their number.
 	Many Remedy `json:"-"`

@@ -24,17 +24,19 @@ func diagnose(c *admin.Client, g *admin.Group, r *Report, lost map[string]bool) 
 			problems = append(problems, p)
 		}
 	}
+	stop := groupProblem(c, g, r.Witnesses...)
 	if g.IsWitness() {
-		add(witnessProblem(c, g, r.everyGroup()...))
-	} else {
-		add(groupProblem(c, g, r.Witnesses...))
+		stop = witnessProblem(c, g, r.everyGroup()...)
 	}
+	stop.IsStop = true
+	add(stop)
 	add(fullProblem(g))
 	for _, p := range g.Slots {
 		problem := slotProblem(c, g, p)
 		if c.Config.IsLost(fleet.HostOf(p.Addr)) {
 			continue // the check of the sites says what to do
 		} else if lost[p.Zone] {
+			problem.Zone = p.Zone
 			problem.Many = admin.Remedy{What: "voters, all those in zone " + p.Zone + ", do not answer",
 				Advice:  "Look at that zone's hosts and its network, and stop any drain or upgrade elsewhere. To go on without it:",
 				Command: c.Command("site lose", "%s", p.Zone)}

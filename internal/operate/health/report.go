@@ -111,6 +111,7 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, census *own
 	}
 	addMoves(c, r, census)
 	runChecks(c, r, census)
+	r.tellRootCause(c)
 	r.Problems = merge(r.Problems)
 	slices.SortStableFunc(r.Problems, func(a, b admin.Problem) int {
 		return cmp.Or(a.Health.Severity()-b.Health.Severity(), a.Group-b.Group)

@@ -79,18 +79,8 @@ func (in *inspection) uncrossed(x fleet.Crossing, g *admin.Group) admin.Problem 
 	return p.OrMany("groups lack their majority in zone " + x.First + ", so a zone's loss could take saved writes along")
 }
 
-// twoSiteProblems names the way out if one of two zones is silent, which stops every group.
-func (in *inspection) twoSiteProblems() (problems []admin.Problem) {
-	x := in.Config.Crossing()
-	for zone := range lostZones(in.everyGroup()) {
-		if x.Has(zone) && in.Config.Sites[zone] != fleet.Lost && in.Totals.GroupsServing < len(in.Groups) {
-			problems = append(problems, admin.Problem{
-				Group: admin.WholeFleet, Health: admin.Unavailable, What: "Zone " + zone + " does not answer, and neither of two zones serves alone",
-				Advice:  "The fleet goes on by itself if it returns. To do without it, make sure that nobody is doing the opposite there, and run:",
-				Command: in.Command("site lose", "%s", zone),
-			})
-		}
-	}
+// fencedProblems is only advice.
+func (in *inspection) fencedProblems() (problems []admin.Problem) {
 	if err := in.Config.CheckFenced(); err != nil {
 		problems = append(problems, admin.Problem{
 			Group: admin.WholeFleet, Health: admin.Healthy, What: err.Error(), Advice: "The voters do so already. Edit fleet.toml, and run:", Command: in.Command("apply", ""),

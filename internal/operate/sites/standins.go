@@ -41,7 +41,7 @@ func (l *Layout) CheckLoss(site string) error {
 			"bring %[1]s back, or restore a backup to a new fleet", site))
 	case doomed != nil && answers:
 		return fmt.Errorf("processes answer in %s, and %v has fewer than %s outside it: check the name", site, doomed, doomed.shape().QuorumInWords())
-	case left == 0:
+	case left == 0 && !(after.hasLostOneOfTwo() && slices.ContainsFunc(l.Groups, func(g *Group) bool { return after.awake(g) > 0 })): // its plan says what is down
 		return fmt.Errorf("no group has three processes that answer outside %s: start the other hosts first", site)
 	}
 	return nil

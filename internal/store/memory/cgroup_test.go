@@ -43,3 +43,15 @@ func TestMemoryIsShortWhileOtherProcessesFillTheCgroup(t *testing.T) {
 		})
 	}
 }
+
+func TestNoMoreMemoryIsAvailableThanTheCgroupHasLeft(t *testing.T) {
+	for limit, want := range map[string]int64{"max": 4096, "9000": 4096, "1000": 200, "800": 1} {
+		got := availableIn(fstest.MapFS{
+			"proc/meminfo": {Data: []byte("MemAvailable: 4 kB\n")}, "proc/self/cgroup": {Data: []byte("0::/\n")},
+			"sys/fs/cgroup/memory.max": {Data: []byte(limit)}, "sys/fs/cgroup/memory.stat": {Data: []byte("anon 800\n")},
+		})
+		if got != want {
+			t.Errorf("under a limit of %s, %d bytes are available, want %d", limit, got, want)
+		}
+	}
+}
