@@ -36,6 +36,12 @@ func appendBulk[T string | []byte](buf []byte, word T) []byte {
 	return append(append(appendHeader(buf, '$', len(word)), word...), '\r', '\n')
 }
 
+// bulkLength returns what appendBulk adds for a word of so many bytes.
+func bulkLength(bytes int) int {
+	var room [24]byte
+	return len(appendHeader(room[:0], '$', bytes)) + bytes + len("\r\n")
+}
+
 func appendHeader(buf []byte, kind byte, n int) []byte {
 	switch {
 	case n < 10:

@@ -171,6 +171,10 @@ func (c *command) addWords(words [][]byte) {
 func (r Raw) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	defer call.recycle()
 	_, err := r.client.perform(ctx, effect, call)
+	return rawOutcome(call, err)
+}
+
+func rawOutcome(call *call, err error) ([]byte, error) {
 	if errors.Is(err, errNeedsInDoubt) {
 		return nil, asUnknown(err)
 	} else if err != nil {

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -140,6 +141,17 @@ func (cmd *command) isKey(position int) bool {
 	return position > 0 && (position-1)%cmd.KeyStep() == 0
 }
 
+// isPlain reports whether a forwarded command has one key, and takes one call.
+func (cmd *command) isPlain(words [][]byte) bool {
+	switch {
+	case cmd.Traits&(resp.AllKeys|resp.KeysAndValues) != 0:
+		return len(words) == 1+cmd.KeyStep()
+	case cmd.Name == "SESSION.LOOKUP", cmd.Name == "LOOKUP.RESERVE":
+		return false
+	}
+	return !cmd.isSession() || !slices.ContainsFunc(words[2:], isReserve)
+}
+
 // takesPrefix reports whether the word at a position gets its database's prefix. POOL.TAKE names a key that it does not touch,
 // and SESSION.LOOKUP is routed by an alias.
 func (cmd *command) takesPrefix(position int) bool {
@@ -185,7 +197,10 @@ func (c *conn) dispatch(words [][]byte) {
 	case c.transaction != nil && cmd.rules&neverQueued == 0:
 		c.enqueue(cmd, words)
 	case cmd.local == nil:
-		c.forward(cmd, words)
+		begun := c.beginAlone(cmd, words)
+		if !begun {
+			c.forward(cmd, words)
+		}
 	case cmd.rules&everyGroup != 0:
 		c.reply(cmd.local(c, words[1:]))
 	case cmd.rules&listing != 0:

@@ -68,6 +68,12 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 
 // own returns a copy of a command's words, with the database's prefix before each key.
 func (c *conn) own(cmd *command, words [][]byte) [][]byte {
+	_, copies := c.appendOwn(nil, nil, cmd, words)
+	return copies
+}
+
+// appendOwn is own, with room for the bytes and for the words. Both must be empty.
+func (c *conn) appendOwn(buf []byte, copies [][]byte, cmd *command, words [][]byte) ([]byte, [][]byte) {
 	prefix, size := c.server.cfg.Databases[c.database], 0
 	for i, word := range words {
 		size += len(word)
@@ -75,7 +81,7 @@ func (c *conn) own(cmd *command, words [][]byte) [][]byte {
 			size += len(prefix)
 		}
 	}
-	buf, copies := make([]byte, 0, size), make([][]byte, len(words))
+	buf, copies = slices.Grow(buf, size), slices.Grow(copies, len(words))[:len(words)]
 	for i, word := range words {
 		start := len(buf)
 		if cmd.takesPrefix(i) {
@@ -87,14 +93,26 @@ func (c *conn) own(cmd *command, words [][]byte) [][]byte {
 	if cmd.Name == "SESSION.ATOMIC" {
 		c.prefixParts(copies)
 	}
-	return copies
+	return buf, copies
 }
 
 func (c *conn) send(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
-	if !cmd.writes() {
-		return c.sendRead(ctx, func() ([]byte, error) { return c.server.cfg.Fleet.Read(ctx, words) })
+	return c.sendBy(ctx, cmd, func(ctx context.Context) ([]byte, error) { return c.server.call(ctx, cmd, words) })
+}
+
+func (s *Server) call(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
+	if cmd.writes() {
+		return s.cfg.Fleet.Write(ctx, words)
 	}
-	reply, err := c.sendWrite(ctx, func(ctx context.Context) ([]byte, error) { return c.server.cfg.Fleet.Write(ctx, words) })
+	return s.cfg.Fleet.Read(ctx, words)
+}
+
+// sendBy makes as many calls as a command needs.
+func (c *conn) sendBy(ctx context.Context, cmd *command, call func(context.Context) ([]byte, error)) ([]byte, error) {
+	if !cmd.writes() {
+		return c.sendRead(ctx, func() ([]byte, error) { return call(ctx) })
+	}
+	reply, err := c.sendWrite(ctx, call)
 	if resp.IsNotKept(reply) {
 		return nil, errReplyLost
 	}

@@ -96,6 +96,20 @@ func (s *stage) Write(ctx context.Context, words [][]byte) ([]byte, error) {
 	return s.take(ctx, "once "+textOfCommand(words))
 }
 
+type begun context.CancelFunc
+
+func (b begun) Stop() { b() }
+
+func (s *stage) Begin(ctx context.Context, words [][]byte, writes bool, taker client.Taker) client.Begun {
+	text := textOfCommand(words)
+	if writes {
+		text = "once " + text
+	}
+	ctx, stop := context.WithCancel(ctx)
+	go func() { taker.Take(s.take(ctx, text)) }()
+	return begun(stop)
+}
+
 func (s *stage) TakesLinks([]byte) bool { return s.linked }
 
 func (s *stage) WriteLinked(ctx context.Context, words [][]byte, own, earlier *client.Link) ([]byte, error) {

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"os"
@@ -18,10 +19,11 @@ const (
 )
 
 // An outbox sends a connection's replies in the order of their commands, and counts the memory that
-// the connection holds. Only its own goroutine writes to the socket, so nothing else waits for a program.
+// the connection holds. Only its own goroutine ever waits for the socket, and so for a program.
 type outbox struct {
 	server *Server
 	socket net.Conn
+	direct direct
 	// held is the connection's part of Server.buffered. It changes only under mu.
 	held atomic.Int64
 
@@ -46,6 +48,7 @@ type place struct {
 
 func newOutbox(s *Server, socket net.Conn) *outbox {
 	o := &outbox{server: s, socket: socket}
+	o.direct.open(socket)
 	o.sendable.L, o.drained.L = &o.mu, &o.mu
 	return o
 }
@@ -76,6 +79,22 @@ func (o *outbox) fill(p *place, reply []byte) {
 	}
 	o.mu.Unlock()
 	o.server.evict()
+}
+
+// isEmpty reports whether every reply has been sent, and more may be.
+func (o *outbox) isEmpty() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.first == nil && !o.deaf
+}
+
+// sendAtOnce is reserve and fill, for an outbox that is empty and that nobody else is adding to.
+// It writes what the socket will take without waiting, and keeps a copy of the rest.
+func (o *outbox) sendAtOnce(reply []byte) {
+	n := o.direct.write(reply)
+	if n < len(reply) || reply == nil {
+		o.fill(o.reserve(), bytes.Clone(reply[n:]))
+	}
 }
 
 func (p *place) size() int64 { return int64(cap(p.reply)) + wordCost }

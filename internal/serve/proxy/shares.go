@@ -129,6 +129,12 @@ func (s *Server) takeFreeRoom(hashSlots []int, cost int64) (_ *room, taken bool)
 	return need, need.take(func(claim) bool { return false })
 }
 
+// takeFreeRoomIn is takeFreeRoom for one hash slot of a group that is not late. It fills in an empty room.
+func (s *Server) takeFreeRoomIn(need *room, group int, cost int64) (taken bool) {
+	need.claims = append(need.usual[:0], claim{s.shares.of(group), cost}, claim{s.work, cost})
+	return need.take(func(claim) bool { return false })
+}
+
 // take calls await for each claim that is not free.
 func (r *room) take(await func(claim) (taken bool)) bool {
 	for i, c := range r.claims {
