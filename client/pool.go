@@ -62,6 +62,9 @@ type Taken struct {
 // gone back to the pool. The write then reserves it again, or fails with [ErrAliasTaken] if another has taken it.
 func (t Taken) Option() Option { return func(w *write) { w.addAlias(*t.reservation()) } }
 
+// Token is that of the reservation, for a program that makes its write as a raw command.
+func (t Taken) Token() string { return t.token }
+
 func (t Taken) reservation() *reservation {
 	return &reservation{alias: t.Alias, key: t.Key, token: t.token, fromPool: true}
 }

@@ -84,6 +84,9 @@ func commandsByName(m *metrics) map[string]*command {
 	write("OWNER.UNFENCE", -3, (*conn).unfenceOwner)
 	write("SESSION.TAKEOVER", -3, (*conn).takeOver)
 
+	// pools.go
+	write("POOL.READY", 3, (*conn).takeReady)
+
 	// consumers.go
 	events, expiries := family{}, family{expiries: true}
 	write("EVENTS.SUBSCRIBE", -3, events.subscribe)

@@ -15,6 +15,7 @@
 // To follow a command, read conn.go (from the socket), order.go and sequence.go (when it may start), forward.go
 // (to the fleet, and which errors are true) and outbox.go (back to the socket). memory.go has the bounds.
 // orphans.go has what others wait for once a program has hung up.
-// aliases.go, owners.go and consumers.go have the commands whose steps the Go client takes.
+// lone.go is the short way for a command that is all its connection has.
+// aliases.go, owners.go, pools.go and consumers.go have the commands whose steps the Go client takes.
 // reads.go and pipeline.go say how long a read waits.
 package proxy

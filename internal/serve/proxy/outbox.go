@@ -48,7 +48,7 @@ type place struct {
 
 func newOutbox(s *Server, socket net.Conn) *outbox {
 	o := &outbox{server: s, socket: socket}
-	o.direct.open(socket)
+	o.direct.open(socket, nil)
 	o.sendable.L, o.drained.L = &o.mu, &o.mu
 	return o
 }

@@ -1,13 +1,8 @@
 package proxy
 
 import (
-	"net"
 	"runtime"
 	"sync"
-	"syscall"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"example.com/muster/internal/store/cacheline"
 )
@@ -66,34 +61,4 @@ func (p *postmen) take(room []*lone) []*lone {
 		p.working--
 	}
 	return room[:n]
-}
-
-// direct writes to a socket without waiting. It does not tell Go's runtime, whose monitor would hand the processor to another thread during each.
-type direct struct {
-	raw     syscall.RawConn // nil if the socket has none
-	attempt func(fd uintptr)
-	bytes   []byte
-	written int
-}
-
-func (d *direct) open(socket net.Conn) {
-	if withFile, has := socket.(syscall.Conn); has {
-		d.raw, _ = withFile.SyscallConn()
-	}
-	d.attempt = func(fd uintptr) {
-		n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&d.bytes[0])), uintptr(len(d.bytes)), unix.MSG_NOSIGNAL, 0, 0)
-		if errno == 0 {
-			d.written = int(n)
-		}
-	}
-}
-
-// write returns how many bytes the socket took. An ordinary write of the rest will find any error.
-func (d *direct) write(bytes []byte) int {
-	d.bytes, d.written = bytes, 0
-	if d.raw != nil && len(bytes) > 0 {
-		_ = d.raw.Control(d.attempt)
-	}
-	d.bytes = nil
-	return d.written
 }

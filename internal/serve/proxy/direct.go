@@ -1,0 +1,75 @@
+package proxy
+
+import (
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/store/cacheline"
+)
+
+// A direct reads or writes a socket with system calls that never wait. So it need not tell Go's
+// runtime of them, whose monitor would hand the processor to another thread during the slower ones.
+type direct struct {
+	socket net.Conn
+	raw    syscall.RawConn // nil if the socket has none
+	// These are made once.
+	receive func(fd uintptr) (done bool)
+	send    func(fd uintptr)
+
+	bytes []byte
+	moved int
+}
+
+// open is told what will be used after each read.
+func (d *direct) open(socket net.Conn, uses *cacheline.Footprint) {
+	d.socket = socket
+	if withFile, has := socket.(syscall.Conn); has {
+		d.raw, _ = withFile.SyscallConn()
+	}
+	d.send = func(fd uintptr) { _ = d.move(unix.SYS_SENDTO, fd) }
+	woken := false
+	d.receive = func(fd uintptr) bool {
+		if woken {
+			uses.Prefetch()
+		}
+		woken = d.move(unix.SYS_RECVFROM, fd) == unix.EAGAIN
+		return !woken
+	}
+}
+
+func (d *direct) move(call, fd uintptr) syscall.Errno {
+	for {
+		n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&d.bytes[0])), uintptr(len(d.bytes)), unix.MSG_NOSIGNAL, 0, 0)
+		if errno == 0 {
+			d.moved = int(n)
+		}
+		if errno != unix.EINTR {
+			return errno
+		}
+	}
+}
+
+// read waits for input, and returns 0 at its end or after an error.
+func (d *direct) read(into []byte) int {
+	if d.raw == nil || len(into) == 0 {
+		n, _ := d.socket.Read(into)
+		return n
+	}
+	d.bytes, d.moved = into, 0
+	_ = d.raw.Read(d.receive)
+	d.bytes = nil
+	return d.moved
+}
+
+// write returns how many bytes the socket took at once. An ordinary write of the rest will find any error.
+func (d *direct) write(bytes []byte) int {
+	d.bytes, d.moved = bytes, 0
+	if d.raw != nil && len(bytes) > 0 {
+		_ = d.raw.Control(d.send)
+	}
+	d.bytes = nil
+	return d.moved
+}
