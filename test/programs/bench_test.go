@@ -50,7 +50,7 @@ func BenchmarkLatency(b *testing.B) {
 	}
 }
 
-// BenchmarkThroughput confines the proxy to four cores, in front of four groups with TLS. Its connections are unordered.
+// BenchmarkThroughput confines the proxy to four cores, in front of four groups with TLS. Only the connections that pipeline are unordered.
 func BenchmarkThroughput(b *testing.B) {
 	const duration = 6 * time.Second
 	rigtest.Need(b, "taskset", "util-linux")
@@ -63,7 +63,7 @@ func BenchmarkThroughput(b *testing.B) {
 			s := newSite(b)
 			f := rigtest.New(b, rig.Options{Groups: 4, Settings: fleet.Settings{ClientTLS: "required"}})
 			f.Boot()
-			proxy := s.startStore(append([]string{"taskset", "-c", "0-3"}, s.proxyCommand(f, "--unordered")...)...)
+			proxy := s.startStore(append([]string{"taskset", "-c", "0-3"}, s.proxyCommand(f, fmt.Sprint("--unordered=", t.depth != 1))...)...)
 			times, seconds := t.send(b, s.storeAddr(), duration), duration.Seconds()
 			report(b, map[string]float64{
 				"commands/s": float64(len(times)) / seconds, "cores": proxy.cpuSeconds() / seconds,

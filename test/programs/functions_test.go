@@ -114,6 +114,38 @@ func TestAPlainLibraryDoesAllThatTheGoClientDoes(t *testing.T) {
 		f.expect(`\[k4 `, "SESSION.LOOKUP %s", taken[1])
 	})
 
+	t.Run("values kept ready", func(t *testing.T) {
+		f := connect(t, 0)
+		f.expect("NOTFOUND ", "POOL.READY teids pdu:")
+		f.expect("OK", "POOL.CREATE teids 1 40")
+		values := map[any]bool{}
+		use := func() bool {
+			taken, some := f.do("POOL.READY teids pdu:").([]any)
+			if some {
+				f.expect(stamp, "SESSION.CREATE %s o v ALIAS %s %s", taken[3], taken[1], taken[2])
+				f.expect(`\[pdu:\w{26} `, "SESSION.LOOKUP %s", taken[1])
+				values[taken[0]] = true
+			}
+			return some
+		}
+		use()
+		s.await("sixteen more to be taken", func() error {
+			if info := fmt.Sprint(f.do("POOL.INFO teids")); info != "[40 23]" {
+				return fmt.Errorf("the pool has %s", info)
+			}
+			return nil
+		})
+		s.await("each value to be given out", func() error {
+			for use() {
+			}
+			if len(values) < 40 {
+				return fmt.Errorf("%d have been", len(values))
+			}
+			return nil
+		})
+		f.expect(none, "POOL.READY teids pdu:")
+	})
+
 	t.Run("owners and events", func(t *testing.T) {
 		f, other := connect(t, 0), connect(t, 1)
 		f.expect("NOTFOUND ", "EVENTS.READ - heirs BLOCK 30000")

@@ -14,7 +14,7 @@ import (
 // runtime of them, whose monitor would hand the processor to another thread during the slower ones.
 type direct struct {
 	socket net.Conn
-	raw    syscall.RawConn // nil if the socket has none
+	raw    syscall.RawConn // nil unless the socket is a plain one
 	// These are made once.
 	receive func(fd uintptr) (done bool)
 	send    func(fd uintptr)
@@ -26,8 +26,9 @@ type direct struct {
 // open is told what will be used after each read.
 func (d *direct) open(socket net.Conn, uses *cacheline.Footprint) {
 	d.socket = socket
-	if withFile, has := socket.(syscall.Conn); has {
-		d.raw, _ = withFile.SyscallConn()
+	switch socket.(type) {
+	case *net.TCPConn, *net.UnixConn:
+		d.raw, _ = socket.(syscall.Conn).SyscallConn()
 	}
 	d.send = func(fd uintptr) { _ = d.move(unix.SYS_SENDTO, fd) }
 	woken := false
