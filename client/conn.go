@@ -180,7 +180,7 @@ func (c *conn) nextBatch(batch []byte, grace time.Duration) ([]byte, remainder) 
 		return batch, heldForLater
 	}
 	if g.queue.len > 0 {
-		c.spacing.noteSend(now)
+		c.spacing.noteSend(now, g.queue.len+c.inFlight.len)
 	}
 	if c.gathers.Load() { // so the poller serves it
 		coalesce.Attend(c.socket.raw(), g.regular.attendant, c.inFlight.len+g.queue.len >= busyInFlight)

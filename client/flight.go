@@ -15,7 +15,9 @@ type flight struct {
 	ctx    context.Context
 	then   sequel
 	// isStep is set if the flight is part of a method that takes several. Its sequel may then begin others, and the hook is told first.
-	isStep  bool
+	isStep bool
+	// isWhole is set if no other call is begun together with it.
+	isWhole bool
 	watcher *watcher
 	watched // watch.go
 }
@@ -56,7 +58,12 @@ func (f *flight) launch(effect effect, call *call, t *turn) {
 func (f *flight) enqueue(t *turn) bool {
 	g, call := f.group, f.call
 	g.mu.Lock()
+	isWhole := f.isWhole // once it is queued, it may land
 	queued, wake := f.queue(), false
+	var quiet *conn
+	if isWhole {
+		quiet = g.quietConn()
+	}
 	if queued && t != nil {
 		t.unsent.add(g)
 	} else if queued {
@@ -64,7 +71,7 @@ func (f *flight) enqueue(t *turn) bool {
 	}
 	g.mu.Unlock()
 	if wake {
-		g.client.poller.WakeInTurn(g.wake)
+		g.wakeOrSend(quiet)
 	}
 	return queued
 }

@@ -80,7 +80,7 @@ func newGroup(c *Client, number int, voters []string) *group {
 func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
 	g.mu.Lock()
 	err = g.enqueue(ctx, c)
-	first := err == nil && g.needsWaking(c)
+	first, quiet := err == nil && g.needsWaking(c), g.quietConn()
 	g.mu.Unlock()
 	if err != nil {
 		return nil, false, err
@@ -89,7 +89,7 @@ func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err
 		c.link.NoteQueued()
 	}
 	if first {
-		g.client.poller.WakeInTurn(g.wake)
+		g.wakeOrSend(quiet)
 	}
 	return g.await(ctx, c)
 }

@@ -34,7 +34,7 @@ func (r Raw) Begin(ctx context.Context, words [][]byte, writes bool, taker Taker
 		end -= bulkLength(len(word))
 	}
 	call.key, call.readAtOnce = call.body[end-len(call.key):end], true
-	f.flight = flight{client: r.client, ctx: ctx, then: f, isStep: true, watcher: &f.own}
+	f.flight = flight{client: r.client, ctx: ctx, then: f, isStep: true, isWhole: true, watcher: &f.own}
 	f.droppable = true
 	f.launch(effect, call, nil)
 	return f

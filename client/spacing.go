@@ -19,6 +19,8 @@ const (
 	hurryShare = 2
 	// fullBatch is so many calls that their packet is a small part of their cost.
 	fullBatch = 16
+	// After loneCalls in a row that had a connection to themselves, the next is expected to.
+	loneCalls = 4
 	// longestGrace bounds how long a pipeline has to send its calls itself, once they are due. See rhythm.
 	longestGrace = 3 * time.Millisecond
 )
@@ -28,6 +30,7 @@ type spacing struct {
 	answerTime       time.Duration // smoothed
 	last, beforeLast time.Duration // when it sent
 	sends            atomic.Uint64
+	lone             int  // how many calls in a row have been sent with no other queued or in flight
 	hurried          bool // some call in the queue is
 	alarm            coalesce.Alarm
 	alarmAt          time.Duration // zero unless the queue is being held
@@ -37,7 +40,11 @@ func (s *spacing) noteAnswer(took time.Duration) {
 	s.answerTime += (min(took, 2*gapShare*longestGap) - s.answerTime) / 8
 }
 
-func (s *spacing) noteSend(now time.Duration) {
+func (s *spacing) noteSend(now time.Duration, calls int) {
+	s.lone++
+	if calls > 1 {
+		s.lone = 0
+	}
 	s.last, s.beforeLast = now, s.last
 	s.sends.Add(1)
 }
@@ -106,6 +113,25 @@ func (g *group) needsWaking(c *call) bool {
 	needed := g.queue.len == 1 || g.flusher != nil || g.isHolding() && (g.queue.len == fullBatch || c.isHurried())
 	g.flusher = nil
 	return needed
+}
+
+// quietConn returns the connection if the queue has one call, and that has had only one at a time of late.
+// The callers that one packet of replies has woken would otherwise miss the round that the first of them begins.
+func (g *group) quietConn() *conn {
+	if c := g.conn; c != nil && g.queue.len == 1 && c.inFlight.len == 0 && c.spacing.lone >= loneCalls {
+		return c
+	}
+	return nil
+}
+
+// wakeOrSend follows needsWaking, with no mutex held. A lone call's own goroutine sends it, which is sooner than another can be woken.
+func (g *group) wakeOrSend(quiet *conn) {
+	atOnce := quiet != nil && g.client.poller.MayWrite()
+	if atOnce {
+		g.sendNow(quiet, 0)
+	} else {
+		g.client.poller.WakeInTurn(g.wake)
+	}
 }
 
 // unsent lists the groups whose queues wait for the end of one turn.

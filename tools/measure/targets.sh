@@ -29,7 +29,7 @@ measure() {
 }
 
 # Nine million sessions need a larger store than the default. `muster init --sessions` chooses this one, and eight groups.
-carrier() { MAX_STORE_MIB=${MAX_STORE_MIB:-4106} measure --fleet 8 load --values json --sessions 1125000 --rate 850000 --duration 2m --pacers 12 "$@"; }
+carrier() { MAX_STORE_MIB=${MAX_STORE_MIB:-4106} measure --fleet 8 load --values json --sessions 1125000 --rate 850000 --duration 2m --pacers 16 "$@"; }
 
 row=${1:-}
 shift || true

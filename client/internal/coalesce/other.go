@@ -21,6 +21,9 @@ func (*Poller) Adopt(conn *net.TCPConn) (net.Conn, error) { return conn, nil }
 // WakeInTurn sends to c at once, unless it is full.
 func (*Poller) WakeInTurn(c chan<- struct{}) { signal(c) }
 
+// MayWrite reports that it is always time to.
+func (*Poller) MayWrite() bool { return true }
+
 // An Alarm is one of Go's timers.
 type Alarm struct{ timer *time.Timer }
 

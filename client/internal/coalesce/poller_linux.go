@@ -103,6 +103,17 @@ func (p *Poller) WakeInTurn(c chan<- struct{}) {
 	}
 }
 
+// MayWrite reports whether it is time to write now. If so it counts that, as WakeInTurn does.
+func (p *Poller) MayWrite() bool {
+	p.turnMu.Lock()
+	defer p.turnMu.Unlock()
+	if p.pausing.Load() {
+		return false
+	}
+	p.writers++
+	return true
+}
+
 func (p *Poller) run(alarm syscall.RawConn) {
 	defer close(p.stopped)
 	events := make([]unix.EpollEvent, 2)
