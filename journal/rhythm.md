@@ -48,5 +48,9 @@ So it adds none where machines are very crowded. One that is mostly quiet, with 
 - **Each follower was to notice a needless election by itself,** from the old leader's next message. The old leader speaks only to the new one.
 - **The Go client asked who leads only after 80 ms** if it had a spare connection. That is now 40.
 
+## A leader that dies
+Its followers used to forget their turns, and campaign in the order of preference, 30 ms apart. One that is sent its rounds in batches cannot win, so each of those that came first cost a turn.
+Three kills at 20,000 commands a second had elections after 53, 75 and 13 ms, which is why the aim of 40 was met only sometimes. They now keep the turns that a freeze already used.
+
 ## Heavy rounds
 The longer wait now ends with the heavy round, plus as long again and 18 ms for its replies. A leader that freezes within that time is still given 450 ms: at two such rounds a second, about one freeze in twenty.

@@ -18,7 +18,7 @@ type waveCmd struct {
 	Rate     float64       `default:"50000" help:"Commands a second, over all groups."`
 	Wave     int           `default:"100000" help:"Sessions that expire at one moment."`
 	Lead     time.Duration `default:"8s" help:"From the first of their creates until then."`
-	Duration time.Duration `default:"10s" help:"Of the timed load, which begins a second before."`
+	Duration time.Duration `default:"15s" help:"Of the timed load, which begins a second before."`
 	bench.Load
 }
 

@@ -48,6 +48,21 @@ func TestASteadyLeaderIsReplacedWithin80ms(t *testing.T) {
 	})
 }
 
+// The preferred followers are sent their rounds in batches, so their logs are too short to win.
+func TestADeadLeaderIsFollowedAtOnceByOneWithALongLog(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := busy(w, 3*second)
+		w.Require("the first leads", a.leads())
+		stall(w, 30*ms, b, c)
+		w.Run(120 * ms)
+		began := w.now
+		a.Kill()
+		w.Await("another leads", func() bool { return leaderAmong(b, c, d, e) != nil })
+		w.Require("no turn was lost", w.now-began < w.Timing.Stagger)
+		a.Restart()
+	})
+}
+
 func TestLongRoundsDoNotDefeatAShortSuspicion(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Timing = timers.Suspecting(50 * ms)

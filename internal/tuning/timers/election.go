@@ -144,8 +144,11 @@ func (e *Election) Heard(term uint64, idle bool, turn int) {
 	e.campaignAfter(e.timeout())
 }
 
-// LeaderDied campaigns at once. If the leader is alive after all, PreVote keeps that from disturbing anyone.
-func (e *Election) LeaderDied() { e.lostLeader(0) }
+// LeaderDied campaigns at once, in the turn that a busy leader has given. If the leader is alive after all, PreVote keeps that from disturbing anyone.
+func (e *Election) LeaderDied() {
+	e.campaignAfter(0)
+	e.leaderIdle, e.turn = false, 0
+}
 
 // LeaderCampaigns gives a leader that has stepped down the time to win again.
 func (e *Election) LeaderCampaigns() { e.lostLeader(e.timeToWin()) }
