@@ -27,6 +27,45 @@ func (t *tour) redis(options client.Options) {
 	defer single.Close()
 	t.Await("the proxy answers", func() error { return single.Ping(t.Ctx).Err() })
 	t.setAndGet("proxy", single)
+	t.procedures(single)
+}
+
+// procedures are those of a function that has only a plain Redis library: first from one caller, and then from all.
+func (t *tour) procedures(proxy *redis.Client) {
+	do := func(words ...any) ([]any, error) { return proxy.Do(t.Ctx, words...).Slice() }
+	t.Must(proxy.Do(t.Ctx, "POOL.CREATE", "teids", 1, 1<<30).Err())
+	all := t.Callers
+	for _, run := range []struct {
+		name           string
+		callers, calls int
+	}{{"lone", 1, 300}, {"proxy", all, t.Sessions / 2}} {
+		t.Callers = run.callers
+		keys, aliases := make([]any, run.calls), make([]any, run.calls)
+		t.time(run.name+" take, create", run.calls, 1, func(i int) error {
+			key := run.name + ":taken:" + digits(i)
+			taken, err := do("POOL.TAKE", "teids", key)
+			if err == nil {
+				_, err = do("SESSION.CREATE", key, "smf", t.value(i, 4), "ALIAS", taken[1], taken[2])
+			}
+			return err
+		})
+		t.time(run.name+" ready, create", run.calls, 1, func(i int) error {
+			taken, err := do("POOL.READY", "teids", "ready:")
+			if err == nil {
+				aliases[i], keys[i] = taken[1], taken[3]
+				_, err = do("SESSION.CREATE", keys[i], "smf", t.value(i, 4), "ALIAS", aliases[i], taken[2])
+			}
+			return err
+		})
+		t.time(run.name+" find, modify", run.calls, 1, func(i int) error {
+			found, err := do("SESSION.LOOKUP", aliases[i])
+			if err != nil {
+				return err
+			}
+			_, err = do("SESSION.UPDATE", found[0], found[4], t.value(i, 5), "IFVERSION", found[2])
+			return same(found[0] == keys[i] && found[1] == string(t.value(i, 4)), true, err)
+		})
+	}
 }
 
 func (t *tour) setAndGet(name string, r redis.Cmdable) {
