@@ -53,7 +53,7 @@ The old client was so far behind that it sent large batches, which is why its vo
 
 By a profile on two cores at 10 µs, the kernel takes 2.2, since a send on loopback costs about 13 and pays for its delivery. TLS takes 0.7, and the generator 1.3.
 The client's own 4.7 are spread over dozens of functions, and look like misses of the cache: a call and its task have 680 bytes, and wait for milliseconds at each of three stages.
-The next step would be a record of one cache line for each call, from which the full one is made only when something goes wrong.
+[The next step](client-misses.md) made those misses overlap.
 
 In `peak --rate 400000` the client takes 6 or 7 µs. The leader refused about 160,000 attempts in each of three runs, and 1 to 4% of calls failed.
 
