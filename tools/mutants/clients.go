@@ -37,6 +37,9 @@ var clientMutants = []mutant{
 	{"a write behind a listing is never seen", "serve/proxy.TestAPipelineThatWritesIsAnsweredWithinTheTimeout", []edit{
 		{"serve/proxy/pipeline.go", "s.cancel()", ""},
 	}},
+	{"a command overtakes one that was alone", "serve/proxy.TestACommandThatIsAloneBecomesAJobWhenAnythingElseHappens", []edit{
+		{"serve/proxy/pipeline.go", "overlapped := c.endSolo()", "overlapped := false"},
+	}},
 	{"the proxy reorders a pipeline", "serve/proxy.TestAConnectionsCommandsTakeEffectInTheOrderSent", []edit{
 		{"serve/proxy/sequence.go", "if q.unordered {", "if true {"},
 	}},
