@@ -34,8 +34,11 @@ With 300 sessions of 64 bytes, and 1,500 of 32 KiB, single runs on four crowded 
 | `List` | 88,000, 87,500, 89,100 | 159,000, 177,000, 170,000 |
 | `TakeOver` | 21,600, 20,700, 24,300 | 80,300, 81,900, 81,600 |
 
+A later tour, with values of 700 and 90,000 bytes on four crowded cores, added a plain library's procedures through the proxy. Its worst gap was the proxy's ordered pipelines, at a seventeenth of go-redis's rate. [That of `GET`s is mended](the-proxys-speed.md#reads-in-order).
+
 ## Leads
 
+- **Ordered `SET`s through the proxy** wait for a round at each change of group: 1,600 a second over three groups, for go-redis's 27,700. Only `CLIENT UNORDERED` avoids that.
 - **Small searches queue.** Every page weighs a whole mebibyte (`session/weight.go`), however little it finds, so we suspect that a round takes only a few. Weighing a search by its index's count would show that.
 - The tail of `SET` by go-redis is probably its pool's 1,024 handshakes, which that row includes.
 - `List` asks one group at a time, and for its next page only when the last has been read.

@@ -46,5 +46,17 @@ It begins only after a take has succeeded. Beyond 16 for each round trip it is a
 
 Two groups cannot order their reads without a round trip between them. The way out is to read all keys at once, and then ask for each whether it has changed. Those that have not were all true at one instant between the two passes.
 
-Comparing values is not enough, since a flag may be cleared and set again, and a key that is absent has no version. It needs a stamp from the voters that changes with every write, deletion or expiry in a hash slot.
-A pipeline of any length would then take two rounds, and one more for each key that changed, at twice the voters' work. That was not built.
+Comparing values is not enough, since a flag may be cleared and set again. But a `GET` and a `SESSION.GET` are one operation, and the second gives the version, which changes with the value and never comes back.
+So `gets.go` reads a run of `GET`s twice by that. Those before the first that has changed, or is absent and so has no version, take effect as the second pass begins. That one takes effect when the pass reads it, and the rest try again.
+Each key is read four times at most, and then waits for its turn as before. So a run takes two rounds, and one more for each such key.
+
+In `measure features` this was the worst gap. These are single runs on four crowded cores, with three groups.
+
+| keys a second, in pipelines of 100 `GET`s | before | after | go-redis, which keeps no order across groups |
+|---|--:|--:|--:|
+| values of 700 bytes | 4,500 | 19,500 | 55,000 to 79,000 |
+| values of 90,000 bytes | 850 | 2,100 | 4,500 |
+
+It costs the voters two reads for each, but they took 51 µs for 402, since they make far fewer rounds. Our first form also took runs in one hash slot, which already go in one round: a test of memory caught that.
+
+Other reads, and runs of absent keys, still go one at a time. They need a stamp from the voters that changes with every write, deletion or expiry in a hash slot, which was not built.

@@ -40,6 +40,12 @@ var clientMutants = []mutant{
 	{"a command overtakes one that was alone", "serve/proxy.TestACommandThatIsAloneBecomesAJobWhenAnythingElseHappens", []edit{
 		{"serve/proxy/pipeline.go", "overlapped := c.endSolo()", "overlapped := false"},
 	}},
+	{"a run of GETs goes on past one that has changed", "serve/proxy.TestGetsTakeEffectTogetherOnlyAsFarAsTheFirstThatMayHaveChanged", []edit{
+		{"serve/proxy/gets.go", "if !s.unchanged {", "if s.reply == nil {"},
+	}},
+	{"a run of GETs overtakes a hung-up program's write", "serve/proxy.TestARunOfGetsWaitsForTheWritesOfAProgramThatHasHungUp", []edit{
+		{"serve/proxy/gets.go", "|| c.server.hasOrphans()", ""},
+	}},
 	{"the proxy reorders a pipeline", "serve/proxy.TestAConnectionsCommandsTakeEffectInTheOrderSent", []edit{
 		{"serve/proxy/sequence.go", "if q.unordered {", "if true {"},
 	}},

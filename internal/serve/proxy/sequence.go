@@ -19,7 +19,8 @@ type sequence struct {
 	// Only the reader uses the rest.
 	unordered bool
 	// group is that of all the jobs in progress, or severalGroups.
-	group int
+	group   int
+	lastGet *get // nil unless the last request has one
 }
 
 const severalGroups = -1
