@@ -80,7 +80,8 @@ var addressMutants = []mutant{
 				p = probing[i]
 			}`),
 		{"protocol/voter/probe.go", "recall(probed ", "recall(probing []roster.Process, probed "},
-		{"protocol/voter/coordinator.go", "recall(", "recall(s.probing, "},
+		{"protocol/voter/coordinator.go", "Expired()\n\t\tc.deaths.recall(", "Expired()\n\t\tc.deaths.recall(s.probing, "},
+		{"protocol/voter/coordinator.go", "recall(s.Probed", "recall(s.probing, s.Probed"},
 	}},
 	{"a plan that ignores who is alive", "TestAPlanShowsTheIncumbentsFoundAliveAndDependsOnThem", []edit{
 		{"protocol/orders/plan.go", "binfmt.JSON(p.Alive)...", "0"},

@@ -23,7 +23,7 @@ var clientMutants = []mutant{
 		{"serve/frontend/conn.go", "c.service.catchUp()", ""},
 	}},
 	{"a connection escapes its revocation by moving", "serve/frontend.TestARevocationFindsAConnectionThatIsBetweenThreads", []edit{
-		{"serve/frontend/porter.go", "if users != to.users {", "if users == nil {"},
+		{"serve/frontend/handover.go", "if users != to.users {", "if users == nil {"},
 	}},
 	{"results are shown without their receipt", "serve/frontend.TestNoReplyIsMadeBeforeItsReceipt", []edit{
 		{"serve/frontend/exchange.go", "if b.refusal == nil {", "if true {"},

@@ -27,7 +27,7 @@ var resizeMutants = []mutant{
 		{"operate/moves/transfer.go", "!busy[t.Source] && !busy[t.Target]", "!busy[t.Source]"},
 	}},
 	{"a move to an unhealthy group", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		after("operate/moves/checks.go", "if g.Health != admin.Healthy {", "return nil"),
+		after("operate/moves/checks.go", "g.CountSlots(admin.Process.Serves) < fleet.Slots {", "return nil"),
 	}},
 	{"a move to a group without room", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
 		{"operate/moves/checks.go", "checkTarget(groups[group], size)", "checkTarget(groups[group], 0*size)"},
