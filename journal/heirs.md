@@ -29,11 +29,11 @@ A host that died for good was never replaced. Its groups ran on four voters unti
 
 ## What it costs
 A write costs nothing more: no message, entry or sync is added. At peace a host asks one voter for its status every 30 s for each slot to which it is heir, which is 7 requests a second in a fleet of 40 groups. That was counted, and not measured.
-A host has the certificates of twice as many slots, though still of only one in each group.
+A host has the certificates of twice as many slots, though still of only one in each group. So a bundle about doubles, to 19 MB for 400 groups on 72 hosts that go by IP addresses.
 
 ## What was run
 `dead-host-ext4` of the outside check has four groups on twelve hosts, under load, with the default ten minutes. It destroys one host and reboots another for nine minutes, both with the loss of what ext4 had not synced.
-In its one run, on three busy cores, no heir of the rebooted host started, and the dead host's three were ready after 647 s. The aim was 720. All then lost power, and came back with the heirs. Every promise held, once [the check knew that `site return` takes a host](changed-tests/site-return-of-a-host-is-an-order.md).
+In two runs, on three busy cores, no heir of the rebooted host started, and the dead host's three were ready after 647 and 662 s. The aim was 720. All then lost power, and came back with the heirs. Every promise held, once [the check knew that `site return` takes a host](changed-tests/site-return-of-a-host-is-an-order.md).
 That check gives some calls hopeless deadlines on purpose. So it is `TestHeirsReplaceADeadHostAndGiveItsSlotsBack`, with 20 s of silence, that insists that no call of the Go client fails. No run has had 40 groups.
 
 ## What remains

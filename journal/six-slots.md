@@ -56,7 +56,7 @@ Four of the five other slots store it, so at least three promisers do. One unsou
 `WIDEN` in `rollcall.pml` now lets roll calls of five and of six overlap a widening. It holds with two terms (6,060 states) and three (1,661,597). Without the rule on logs it fails, so a witness of five does need that.
 
 `widen.pml` had been searched only with three terms, and **lost a write with four.** The fault was the model's. It let three slots elect on any log that was still widening, even one from which the sixth had been seated.
-Such a log has the entry that retires the absent sixth, and Raft sends that with word that the widening is committed, so its holder needs four. The model now has that step, and holds with three terms (1,076,362 states).
+Such a log has the entry that retires the absent sixth, and Raft sends that with word that the widening is committed, so its holder needs four. The model now has that step, and holds with three terms (1,076,362 states). With four it ran out of memory at 114 million states, with no violation, so that is not checked.
 
 ## What it costs
 Four groups on one machine of 32 cores, at 20,000 commands a second, in alternating runs of `measure --fleet 4 load`, without and with `--six-slots`:

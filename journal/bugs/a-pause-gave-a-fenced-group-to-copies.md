@@ -28,7 +28,9 @@ Now a coordinator also adds up the time between its own surveys, until two runni
 ## What it costs
 Nothing for a write. Three pods at new addresses are down for a minute, where it was a few seconds.
 
-The outside check has both cases on real processes under load. In `fenced-addresses-ext4`, three voters that lost power were ready at new addresses after 61.6 s, and the aim was 75. `fenced-pause` bans the copies throughout a pause of 40 s.
+The outside check has both cases on real processes under load. In `fenced-addresses-ext4`, three voters that lost power were ready at new addresses after 67.3 s, and the aim was 75. The first version took 61.6 s once. Another run took 5.8 s, since one voter saw its disk fail before it was frozen, and gave up its seat, so the scenario now waits for the freeze. `fenced-pause` bans the copies throughout a pause of 40 s.
+
+If the originals wake at different moments, a copy can still get the slot of one that is late, as [with any silent voter](../../docs/limits.md#a-copy-of-a-silent-voter). It gets no half second if a survey ends just then, since the first to wake counts its pause as time without a leader, and the three live voters then pass for deadlocked.
 
 With the minute, the copies of `witnessed-copies` and `features-copies` no longer fence their originals, which are cut off for 20 s at most. `fenced-pause` ends with a pause in which they do.
 
