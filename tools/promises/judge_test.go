@@ -14,20 +14,20 @@ func TestARefusalIsFinalUnlessAnOperatorSeatsThatProcess(t *testing.T) {
 		order  Order
 		broken bool
 	}{
-		{"a replace that names it", Order{3, 4, []string{"replace", "--with", "here"}}, false},
-		{"a replace that names another", Order{3, 4, []string{"replace", "--with", "there"}}, true},
-		{"a replace before the refusal", Order{0, 0.5, []string{"replace", "--with", "here"}}, true},
+		{"a replace that names it", Order{3, 4, []string{"replace", "--with", "10.9.0.1"}}, false},
+		{"a replace that names another", Order{3, 4, []string{"replace", "--with", "10.9.0.2"}}, true},
+		{"a replace before the refusal", Order{0, 0.5, []string{"replace", "--with", "10.9.0.1"}}, true},
 		{"a recover of its group", Order{3, 4, []string{"recover", "--group", "1", "--confirm", "p"}}, false},
 		{"a recover of another", Order{3, 4, []string{"recover", "--group", "0", "--confirm", "p"}}, true},
-		{"a site that is lost", Order{3, 4, []string{"site", "lose", zoneOf("here")}}, true},
-		{"its site's return", Order{3, 4, []string{"site", "return", zoneOf("here")}}, false},
+		{"a site that is lost", Order{3, 4, []string{"site", "lose", zoneOf("10.9.0.1")}}, true},
+		{"its site's return", Order{3, 4, []string{"site", "return", zoneOf("10.9.0.1")}}, false},
 		{"another site's return", Order{3, 4, []string{"site", "return", "elsewhere"}}, true},
 		{"only a plan", Order{3, 4, []string{"recover", "--group", "1"}}, true},
 	} {
 		v := judge(&Record{
 			Refusals: []Refusal{{1, 2, "boot"}},
 			Orders:   []Order{c.order},
-			Probes:   []Probe{{From: 5, To: 6, Host: "here", Boot: "boot", Group: 1, Ready: true}},
+			Probes:   []Probe{{From: 5, To: 6, Host: "10.9.0.1", Boot: "boot", Group: 1, Ready: true}},
 		})
 		if v.broken[113] > 0 != c.broken {
 			t.Errorf("%s: the breaches were %v", c.name, v.examples)
