@@ -222,11 +222,14 @@ func TestLostChunksAreSentAgain(t *testing.T) {
 
 func TestALeaderDoesNotYieldToThePreferredVoterDuringASnapshot(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, _, _, _, e, _ := bulky(w)
+		a, _, _, d, e, _ := bulky(w)
 		w.Idle(100 * time.Hour)
 		restart(&a)
 		seated(w, a)
 		leader := w.Leader()
+		if leader == e { // it is a follower that is to be rebuilt
+			e = d
+		}
 		narrowLink(w, 64<<10)
 		e = e.RestartOn(w.NewDirectory())
 		w.Await("it is seated", func() bool {
