@@ -54,4 +54,4 @@ The guide's six servers and six hosts for witnesses are **calculated.** With a z
 | a leader that never syncs on its loop | 15.7/34 and 118/528, for 1 µs more |
 | one porter for each of six leaders, in place of the rule | 14.7/37 and 31/92, for 1.6 µs less |
 | time slices of 300 µs, or `SCHED_BATCH` throughout | 18/47 and 24/48, or 16/31 and 24/58, against 18/38 and 22/52 |
-| short slices for witnesses, a low priority for delayed followers, or cores for each role | no verdict. These came later in the same runs, by when the servers took four more cores with no change at all |
+| short slices for witnesses, a low priority for delayed followers, or cores for each role | no verdict. These came later in the same runs, by when the servers took four more cores with no change at all. That may have been the sweeper of aliases, which starts early in a small store |

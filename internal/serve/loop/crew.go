@@ -8,7 +8,7 @@ import (
 
 // A leader at its peak encrypts and sends each entry to four followers, which takes as long as applying it. That needs none of
 // the state that the loop owns, so an overworked loop hands it to a crew of helpers (loan.go). Any other loop has none, and
-// wakes none. journal/io-threads.md has the measurements.
+// wakes none. A second crew, of one, makes a busy loop's blocking calls (blocking.go). journal/io-threads.md has the measurements.
 
 const (
 	// A system call on a socket costs about as much as this many more bytes in it.
@@ -19,11 +19,8 @@ const (
 	idleHolds = int(period / longestHold)
 )
 
-// A chore is work on one connection, for any helper.
-type chore struct {
-	do   func(*Conn)
-	conn *Conn
-}
+// A chore is work for any helper.
+type chore interface{ do() }
 
 // A crew is the helpers of one loop. Each holds its thread while it waits, as a busy loop does (poller.go).
 // Waking a parked goroutine would cost several times as much, and Go would first offer it the loop's own thread.
@@ -43,7 +40,7 @@ type queue struct {
 
 func (q *queue) pop() (c chore) {
 	if q.next < len(q.chores) {
-		c, q.chores[q.next] = q.chores[q.next], chore{}
+		c, q.chores[q.next] = q.chores[q.next], nil
 		q.next++
 	}
 	if 2*q.next >= len(q.chores) {
@@ -65,14 +62,14 @@ func (l *Loop) helpersFor(load int) int {
 	return min(load/helperLoad, l.Helpers())
 }
 
-// add queues a chore for each connection, and has at least so many helpers awake.
-func (w *crew) add(do func(*Conn), conns []*Conn, helpers int) {
-	if len(conns) == 0 {
+// assign queues some chores, and has at least so many of a crew's helpers awake.
+func assign[C chore](w *crew, helpers int, chores ...C) {
+	if len(chores) == 0 {
 		return
 	}
 	w.mu.Lock()
-	for _, c := range conns {
-		w.queue.chores = append(w.queue.chores, chore{do, c})
+	for _, c := range chores {
+		w.queue.chores = append(w.queue.chores, c)
 	}
 	wake := min(helpers-(w.running-w.asleep), w.asleep)
 	for ; w.running < helpers; w.running++ {
@@ -90,10 +87,10 @@ func (w *crew) help() {
 	defer w.mu.Unlock()
 	for idle := 0; ; {
 		switch c := w.queue.pop(); {
-		case c.do != nil:
+		case c != nil:
 			idle = 0
 			w.mu.Unlock()
-			c.do(c.conn)
+			c.do()
 			w.mu.Lock()
 		case idle == idleHolds:
 			w.running--

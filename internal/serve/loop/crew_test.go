@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -40,11 +41,15 @@ func TestHelpersKeepEveryByteThroughBackPressureAndHalfClose(t *testing.T) {
 	clients.Wait()
 }
 
+type funcChore func()
+
+func (f funcChore) do() { f() }
+
 // stallCrew keeps the helpers busy until the function that it returns is called.
 func stallCrew(l *Loop) (release func()) {
 	stalled, released := make(chan struct{}), make(chan struct{})
 	helpers := l.helpersFor(0)
-	l.crew.add(func(*Conn) { stalled <- struct{}{}; <-released }, make([]*Conn, helpers), helpers)
+	assign(&l.crew, helpers, slices.Repeat([]funcChore{func() { stalled <- struct{}{}; <-released }}, helpers)...)
 	for range helpers {
 		<-stalled
 	}

@@ -39,13 +39,13 @@ func (l *Loop) lend(helpers int) {
 			l.loans = append(l.loans, c)
 		}
 	}
-	l.crew.add((*Conn).repay, l.loans[before:], helpers)
+	assign(&l.crew, helpers, l.loans[before:]...)
 }
 
 func (c *Conn) countLoan() { c.loan.left.Store(int64(c.loan.len()) + c.socket.outlet.bytes.Load()) }
 
-// repay is a helper's chore. It lets the loop sleep if all went well.
-func (c *Conn) repay() {
+// do is a helper's chore, which repays the loan. It lets the loop sleep if all went well.
+func (c *Conn) do() {
 	err := c.write(&c.loan.output)
 	c.loan.err = err
 	c.countLoan()

@@ -149,3 +149,27 @@ func TestALoopDoesNotSleepOnInputThatItLeftUnread(t *testing.T) {
 		}
 	}
 }
+
+// A sync that hangs in the helper must hold up neither the loop nor a later call.
+func TestNoCallWaitsBehindTheHelpersCall(t *testing.T) {
+	l := start(t)
+	client, _ := connect(t, l)
+	begun, release, ended := make(chan struct{}), make(chan struct{}), make(chan string, 2)
+	on(l, func() {
+		l.poller.stopParking()
+		l.poller.threads = leastThreadsForCalls
+		l.SetQuickCall(0)
+		l.RunBlocking(func() error { close(begun); <-release; return nil }, func(time.Duration, error) { ended <- "first" })
+		l.RunBlocking(func() error { return nil }, func(time.Duration, error) { ended <- "second" })
+	})
+	<-begun
+	ping(t, client)
+	if got := <-ended; got != "second" || !l.blocking.crewBusy.Load() {
+		t.Errorf("the %s call has ended, and the helper is busy: %v", got, l.blocking.crewBusy.Load())
+	}
+	close(release)
+	<-ended
+	if l.blocking.crewBusy.Load() {
+		t.Error("the helper would take no further call")
+	}
+}

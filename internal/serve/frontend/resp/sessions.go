@@ -258,17 +258,23 @@ func (e Encoder) description(s *session.Session, withValue bool) {
 		e.Null()
 	}
 	e.state(s)
-	e.Array(2 * s.Labels.Count(session.Tag))
+	var tagRoom, aliasRoom [8][]byte // so that the usual labels are decoded once, and take no allocation
+	tags, aliases := tagRoom[:0], aliasRoom[:0]
 	for l := range s.Labels.All() {
-		if l.Kind == session.Tag {
-			e.Bulk(l.Name)
-			e.Bulk(l.Value)
+		switch l.Kind {
+		case session.Tag:
+			tags = append(tags, l.Name, l.Value)
+		case session.Alias:
+			aliases = append(aliases, l.Name)
 		}
 	}
-	e.Array(s.Labels.Count(session.Alias))
-	for l := range s.Labels.All() {
-		if l.Kind == session.Alias {
-			e.Bulk(l.Name)
-		}
+	e.bulks(tags)
+	e.bulks(aliases)
+}
+
+func (e Encoder) bulks(each [][]byte) {
+	e.Array(len(each))
+	for _, b := range each {
+		e.Bulk(b)
 	}
 }
