@@ -35,6 +35,9 @@ The disk is second. It took 600 MB in 21,000 to 28,000 writes a second, at 0.4 t
 | 12, four runs | 18/35 to 21/86 | 14.8 to 15.5 | 80/253 to 432/881 | 16.8 to 18.3 |
 
 Fewer groups have fewer processes to wake, and their leaders get [porters](porters.md). Four leaders cannot keep up. Six are a little cheaper than eight, but each would be at two thirds of that limit, and would hold 1.5 million sessions.
+[Later runs](a-leaders-own-time.md#where-the-rows-stand) favour six more clearly.
+
+**All of this had small stores.** The one run of eight groups with nine million sessions, at 650,000 a second on a fresh machine, had 20/45 for about 20 s, and then fell behind and failed calls. Its cause is not known.
 
 ## What `init` plans
 | for one | before | now | since |
