@@ -25,9 +25,11 @@ func randomWithTightLimits(w *World) {
 }
 
 // keepBusy has a leader begin a round at every pace.
-func keepBusy(w *World, leader *Process, d time.Duration) {
+func keepBusy(w *World, leader *Process, d time.Duration) { keepReading(w, leader, "busy", d) }
+
+func keepReading(w *World, leader *Process, key string, d time.Duration) {
 	for at := time.Duration(0); at < d; at += ms {
-		w.After(at, func() { w.Send(leader, new(get("busy")), timeout, func(Reply) {}) })
+		w.After(at, func() { w.Send(leader, new(get(key)), timeout, func(Reply) {}) })
 	}
 }
 

@@ -88,6 +88,46 @@ func TestABusierGroupWaitsLessForItsRounds(t *testing.T) {
 	})
 }
 
+func TestLightGroupsShareTheirWitnessesRounds(t *testing.T) {
+	play(t, scriptSeeds(), func(w *World) {
+		f := NewFleet(w, 3, 3)
+		f.FormAll()
+		f.Run(second)
+		receipts := map[time.Duration]int{} // by when the witness sent them
+		for i, g := range f.Groups {
+			for _, p := range g.Processes() {
+				p.Load.Machine, p.clock.wall, p.lag = 0.25, 0, ms
+			}
+			g.Leader().lag = time.Duration(i) * ms / 5
+			g.CatchQueries(func(e Exchange) bool {
+				if isReply(e) {
+					receipts[w.now]++
+				}
+				return false
+			})
+			key := 0
+			for f.Owners.OwnerOfKey(keyName(key)) != i {
+				key++
+			}
+			keepReading(g, g.Leader(), string(keyName(key)), 500*ms)
+			f.Run(1300 * time.Microsecond)
+		}
+		for _, witness := range f.Witnesses {
+			for _, p := range witness.Processes() {
+				p.Load.Machine, p.clock.wall, p.lag = 0.25, 0, 0
+			}
+		}
+		f.Run(200 * ms)
+		clear(receipts)
+		f.Run(50 * pace.Beat)
+		together := 0
+		for _, n := range receipts {
+			together += n / len(f.Groups)
+		}
+		w.Require("nearly every beat has one round for all three", together >= 45)
+	})
+}
+
 func TestAClientThatWaitsForEachAnswerIsNotPaced(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Timing.Pace, w.Timing.FixedPace = 500*ms, true

@@ -102,3 +102,19 @@ func TestOnlyARequestDuringARoundMakesTheNextWait(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALightGroupWithALongIntervalKeepsTheBeat(t *testing.T) {
+	for _, c := range []struct {
+		operations     int
+		interval, wait time.Duration
+	}{{8, 3 * ms, 3500 * time.Microsecond}, {8, 7 * ms, 7500 * time.Microsecond}, {8, 2 * ms, 2 * ms}, {80, 3 * ms, 3 * ms}} {
+		var p Pacer
+		for now := Beat; now < 100*ms; now += Beat {
+			p.Began(now, State{Operations: c.operations}, c.interval)
+		}
+		p.KeepBeat(PhaseOf(time.Unix(7, int64(3*Beat+ms/2))), c.interval)
+		if wait := p.State().Due - p.BeganAt; wait != c.wait {
+			t.Errorf("half a millisecond after a beat, with %d operations a round and an interval of %v, it waits %v", c.operations, c.interval, wait)
+		}
+	}
+}

@@ -19,6 +19,7 @@ func TestASmallRoundWaitsForTheLastOnesSyncs(t *testing.T) {
 		t.Errorf("with none in flight it begins at %v, and a full one at %v", small, full)
 	}
 	p.Shared = true
+	p.Read, p.Wall = func() time.Duration { return 0 }, func() time.Time { return time.Unix(0, int64(pace.Beat/2)) }
 	for machine, waits := range map[float64]bool{0.2: false, 0.8: true} {
 		p.Load.Machine = machine
 		if at := p.With(1, false, true).Next(); (at > interval) != waits {
