@@ -2,7 +2,7 @@
 <!-- topic: speed -->
 
 **Chosen:** one measure of load and one pure rule begin a round. Groups no longer align their rounds, and a witness no longer gathers notes. One that several groups share overlaps its rounds, and has a spare follower.
-Voters use `SCHED_BATCH` until the machine is saturated. A note for reads repeats the last base. [The interval](rounds-by-rate.md) has since been changed. This replaces [round-interval.md](round-interval.md) and most of [aligned-rounds.md](aligned-rounds.md).
+Voters use `SCHED_BATCH` until the machine is saturated. A note for reads repeats the last base. [The interval](rounds-by-rate.md) has since been changed, and light groups align again. This replaces [round-interval.md](round-interval.md) and most of [aligned-rounds.md](aligned-rounds.md).
 
 ## The problem and its roofline
 
