@@ -1,14 +1,14 @@
 # An interval that follows the rate, and what else a receipt could gain
 <!-- topic: speed -->
 
-**Chosen:** a light group waits twice as long as under [the first rule](one-rule-for-rounds.md), and above 2,000 operations a second the interval falls as the root of the rate. Up to twenty light groups begin their rounds together, on a beat of 4 ms.
+**Chosen:** a light group waits twice as long as under [the first rule](one-rule-for-rounds.md), and above 4,000 operations a second the interval falls as the root of the rate. Up to twenty light groups begin their rounds together, on a beat of 4 ms.
 
 ## The problem
 
 The first rule made `ten` quicker than edbca18c, but took 362 µs a command where that took 294. One constant served every group, though a round of `ten` has 8 operations and one of `four` has 80.
 
 A round costs K, whatever it holds. At a rate of λ and an interval of I, a command pays K/λI and waits I/2. So for any price of CPU the best I goes as 1/√λ, as the size of an order does in a warehouse.
-The interval is now 12 ms × u/(1−u) ÷ √(λ/2,000), at a load of u. Below 2,000 a second it no longer grows, since such rounds hold few requests, and a longer wait would mostly slow clients that wait for each other.
+The interval is now 12 ms × u/(1−u) ÷ √(λ/4,000), at a load of u. Below 4,000 a second it no longer grows, since such rounds hold few requests, and a longer wait would mostly slow clients that wait for each other.
 
 ## Method
 
@@ -75,7 +75,7 @@ Only fleets of 2 to 20 groups keep it, and only below half load. Aligned, `forty
 
 | row | trial | result |
 |---|---|---|
-| `four` | the new interval, against the first rule | 12.0/26 at 100 µs with 3.0 cores stolen, against 11.8/22 at 90 with 1.7. It has a fifth more rounds. **No calm comparison was had** |
+| `four` | the new interval, against the first rule | 12.0/26 at 100 µs with 3.0 cores stolen, against 11.8/22 at 90 with 1.7. That was with 2,000 for 4,000 in the formula, and had a fifth more rounds, which `four` has no CPU for. It now keeps nearly its old interval |
 | `forty` | the same | 33/55 at 125 µs, against 168/over 200 at 207, with 6 to 8 stolen. A fixed 6 ms also collapsed, so it is bound by the disk's 31,000 to 47,000 requests a second |
 | `idle` | no interval, 1, 1.5 and 2 ms | 3.0/8.9 at 715 µs, 3.1/6.3 at 656, 3.1/6.3 at 574, 3.6/6.7 at 512. The floor stays 1 ms, since 1.5 may only suit the generator's tick. A round takes 1.1 ms and the generator 1.4, so 1.6 is out of reach |
 | `four`, `ten` | a witness with a slice of 0.1 ms, so that it preempts | Its round is a fifth shorter, for a sixth more of its CPU. The median gained 0 to 0.5 ms, so it was not taken |

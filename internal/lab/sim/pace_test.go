@@ -83,7 +83,7 @@ func TestABusierGroupWaitsLessForItsRounds(t *testing.T) {
 			w.Run(300 * ms)
 			return notes[0]
 		}
-		light, busy := rounds(1), rounds(18) // too few to fill a round
+		light, busy := rounds(1), rounds(36) // too few to fill a round
 		w.Require("it begins far more", busy > light*3/2)
 	})
 }

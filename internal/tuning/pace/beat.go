@@ -21,7 +21,7 @@ func PhaseOf(wall time.Time) Phase { return Phase(time.Duration(wall.Nanosecond(
 // KeepBeat moves the round after the one that has just begun to the nearest beat, if this group is
 // light and the interval is nearly a beat or more. No express round then comes before it.
 func (p *Pacer) KeepBeat(phase Phase, interval time.Duration) {
-	if interval >= Beat*5/8 && p.Rate() <= 2*lightRate {
+	if interval >= Beat*5/8 && p.Rate() <= lightRate {
 		p.due, p.credit = p.BeganAt+(time.Duration(phase)+interval).Round(Beat)-time.Duration(phase), 0
 	}
 }

@@ -19,7 +19,7 @@ func TestTheIntervalGrowsWithTheLoadButNotFarBeyondARound(t *testing.T) {
 }
 
 func TestTheIntervalFallsAsTheRootOfTheRate(t *testing.T) {
-	for operations, want := range map[int]time.Duration{1: 12 * ms, 8: 12 * ms, 32: 6 * ms, 128: 3 * ms} {
+	for operations, want := range map[int]time.Duration{1: 12 * ms, 16: 12 * ms, 64: 6 * ms, 256: 3 * ms} {
 		var p Pacer
 		for now := 4 * ms; now < 400*ms; now += 4 * ms {
 			p.Began(now, State{Operations: operations}, 4*ms)
