@@ -12,7 +12,7 @@ The interval is now 12 ms × u/(1−u) ÷ √(λ/4,000), at a load of u. Below 4
 
 ## Method
 
-[The patch](patches/rounds-by-rate-trials.diff) has the switches, and `tools/measure/runs.sh` in it has a sitting's commands. Times are write p50/p99 in ms, and µs are the voters' plus the witnesses'. The machine was an idle virtual one of 32 cores, and no answer was wrong.
+[The patch](patches/rounds-by-rate-trials.diff), for 8897472b, has the switches, and `tools/measure/runs.sh` in it has a sitting's commands. Times are write p50/p99 in ms, and µs are the voters' plus the witnesses'. The machine was an idle virtual one of 32 cores, and no answer was wrong.
 In the first sitting each figure is one window of 1.5 s. Those drift, so in the later ones **the variants took turns of 0.3 s under one load,** three to nine times each. A variant then sees the others' load, and its CPU is good to about 4%.
 *Dozen* is twelve groups of JSON with 16 clients, and 50,000 sessions each.
 
@@ -70,6 +70,9 @@ The beat is the least alignment that will do. A group of under 4,000 operations 
 It keeps no account of who is expected, as edbca18c's gathering did: a fixed 0.6 ms had 6.5/13.6 at 255 µs, against 6.6/13.5 at 259. A late note waits for no round, since those overlap. Express rounds would be off the beat, so such a group has none.
 
 Only fleets of 2 to 20 groups keep it, and only below half load. Aligned, `forty` had 19.7/33 at 8 ms and 36/119 at 6, against 12.0/23 and 14.6/28. The dozen had 17.9/46 against 14.7/28. `four` had 8.4/16.9 at 74 µs against 8.3/14.5 at 84.
+
+**The beat as it was merged has not been timed on an idle machine.** Its nearest trial is that of the fixed 0.6 ms, whose witness neither overlapped nor had a spare follower. I expect `ten` to take about 240 µs and 5.8 ms on a calm host, so it gives back half of the first rule's gain in time.
+On five crowded cores, four groups took 271 µs with it and 283 without, and the witness had 528 rounds a second for 782.
 
 ## The other rows
 
