@@ -1,12 +1,10 @@
 package bench
 
 import (
-	"fmt"
 	"os"
 	"runtime"
-	"strings"
 
-	"golang.org/x/sys/unix"
+	"example.com/muster/internal/store/memory"
 )
 
 // settleHeap gives this process the heap of one that has run for a while, on a system whose transparent huge pages are
@@ -23,23 +21,10 @@ func settleHeap() {
 	for i := 0; i < len(garbage); i += os.Getpagesize() {
 		garbage[i] = 1
 	}
-	mergePages()
+	memory.MergePages()
 	runtime.KeepAlive(garbage)
 	runtime.GC()
 }
 
 // A small heap is left alone. mostGarbage matters if the collector has been turned off.
 const smallHeap, mostGarbage = 64 << 20, 2 << 30
-
-// mergePages asks for huge pages under all the large anonymous mappings.
-func mergePages() {
-	const large = 4 << 20
-	mappings, _ := os.ReadFile("/proc/self/maps")
-	for line := range strings.Lines(string(mappings)) {
-		var from, to uintptr
-		_, _ = fmt.Sscanf(line, "%x-%x", &from, &to)
-		if strings.Contains(line, " rw-p 00000000 00:00 0 ") && to-from >= large {
-			unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_COLLAPSE)
-		}
-	}
-}

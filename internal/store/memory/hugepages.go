@@ -30,6 +30,7 @@ const (
 
 // A merger makes those passes, in the background. The zero value is ready for use.
 type merger struct {
+	hurried  bool
 	nextLook time.Duration
 	running  atomic.Bool
 	// The rest belongs to the pass while one is running.
@@ -65,6 +66,13 @@ func (m *merger) check(now time.Duration) {
 	}()
 }
 
+// MergePages makes one pass with no pauses, for a process that is not yet at work.
+func MergePages() {
+	if mayMerge() {
+		(&merger{hurried: true}).merge(0, addressSpace)
+	}
+}
+
 // merge returns how many huge pages it has made between two addresses.
 func (m *merger) merge(from, to uintptr) (merged int) {
 	for _, page := range worthMerging(smallPages(from, to)) {
@@ -84,7 +92,9 @@ func (m *merger) merge(from, to uintptr) (merged int) {
 		default:
 			return merged // no huge page is free
 		}
-		time.Sleep(mergeGap)
+		if !m.hurried {
+			time.Sleep(mergeGap)
+		}
 	}
 	return merged
 }
