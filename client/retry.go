@@ -113,7 +113,7 @@ func (c *Client) pursue(ctx context.Context, r *course) {
 func (c *Client) begin(ctx context.Context, r *course, effect effect) bool {
 	cacheline.Prefetch(&c.writes[r.call.hashSlot]) // see withhold
 	r.group = c.fleet.owners[r.call.hashSlot].Load()
-	cacheline.Prefetch(r.group)
+	cacheline.Prefetch(&r.group.mu) // whose miss then overlaps that of its share
 	if effect.writes() {
 		r.call.began, r.call.aging.wallBegan = clocks()
 	} else {

@@ -92,8 +92,18 @@ func alias(n int, key string, life uint64) string {
 }
 
 func appendAliasEnd(name []byte, key string, life uint64) []byte {
-	name = append(strconv.AppendUint(name, xxh3.HashString(key), 36), '-')
-	return strconv.AppendUint(name, life, 36)
+	return appendBase36(append(appendBase36(name, xxh3.HashString(key)), '-'), life)
+}
+
+// appendBase36 is strconv.AppendUint, which would divide for each digit since it does not know the base.
+func appendBase36(buf []byte, n uint64) []byte {
+	var digits [13]byte
+	i := len(digits)
+	for ; n > 0 || i == len(digits); n /= 36 {
+		i--
+		digits[i] = "0123456789abcdefghijklmnopqrstuvwxyz"[n%36]
+	}
+	return append(buf, digits[i:]...)
 }
 
 func anyAlias(key string, life uint64) string { return alias(rand.N(bench.Aliases), key, life) }
