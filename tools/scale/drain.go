@@ -24,6 +24,7 @@ type drainCommand struct {
 	Kill  bool          `help:"Stop the others with SIGKILL, not SIGTERM."`
 	Port  int           `default:"5998" help:"The port on which every host receives volumes."`
 	Ahead time.Duration `default:"30s" help:"How long before the moment the volumes set out. Every host must be running this command by then."`
+	Rest  time.Duration `default:"10ms" help:"The wait before each 256 KiB of a volume. Shorten it for large or busy voters, whose files change faster than that."`
 	Seed  uint64        `default:"1"`
 	// Plan shows what a seed would disturb, at no risk. It is off because nothing is then drained. Turn it on while you
 	// choose a seed. See journal/runs/scale-faults.md.
@@ -100,7 +101,7 @@ func (c drainCommand) depart(h *host, moves []move) *errgroup.Group {
 			continue
 		}
 		p := h.voters[slices.IndexFunc(h.voters, func(p *rig.Process) bool { return m.seat == seat{p.Group, p.Slot} })]
-		departures.Go(func() error { return sendVolume(fleet.JoinAddr(m.to, c.Port), m.seat, p.Data, final) })
+		departures.Go(func() error { return sendVolume(fleet.JoinAddr(m.to, c.Port), m.seat, p.Data, c.Rest, final) })
 		switch {
 		case !m.raced:
 			h.release(p)

@@ -19,10 +19,7 @@ import (
 // have only local disks, so a data directory is sent over the network instead. That traffic
 // is no part of what is being measured, so it goes slowly and ahead of time, and only the
 // blocks that have changed follow at the moment of the move. Nothing authenticates it.
-const (
-	blockSize  = 256 << 10
-	blockEvery = 10 * time.Millisecond
-)
+const blockSize = 256 << 10
 
 // A block is part of a file, or with no Data the file's Size. One with no Path ends the volume, and lists its files.
 type block struct {
@@ -35,6 +32,7 @@ type block struct {
 // A volumeSender sends a data directory, which may be in use, to another host's receiveVolume.
 type volumeSender struct {
 	dir  string
+	rest time.Duration // before each block
 	out  *gob.Encoder
 	sent map[blockID]uint32 // checksums
 	// modified is the time of each file's last change when it was sent.
@@ -47,13 +45,13 @@ type blockID struct {
 }
 
 // sendVolume sends the directory at once, and its changes when final is closed.
-func sendVolume(addr string, of seat, dir string, final <-chan struct{}) error {
+func sendVolume(addr string, of seat, dir string, rest time.Duration, final <-chan struct{}) error {
 	conn, err := net.Dial("tcp", addr)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	s := volumeSender{dir, gob.NewEncoder(conn), map[blockID]uint32{}, map[string]time.Time{}}
+	s := volumeSender{dir, rest, gob.NewEncoder(conn), map[blockID]uint32{}, map[string]time.Time{}}
 	if err := s.out.Encode(of); err != nil {
 		return err
 	}
@@ -101,11 +99,11 @@ func (s *volumeSender) sendFile(path string, f *os.File) error {
 		if err != nil && err != io.EOF {
 			return err
 		}
-		time.Sleep(blockEvery / 10)
+		time.Sleep(s.rest / 10)
 		sum := crc32.ChecksumIEEE(data[:n])
 		old, known := s.sent[id]
 		if s.sent[id] = sum; n > 0 && (known && old != sum || !known && !bytes.Equal(data[:n], zeros[:n])) {
-			time.Sleep(blockEvery)
+			time.Sleep(s.rest)
 			if err := s.out.Encode(block{Path: path, Offset: id.offset, Data: data[:n]}); err != nil {
 				return err
 			}
