@@ -45,4 +45,5 @@ func TestTopNamesTheLoadToThoseWhoMaySeeIt(t *testing.T) {
 	h.Await("a monitor is refused the keys", func() error { return rig.Says(h.runAs("prom", monitor, "top"), "may not see the names") })
 	h.Await("and the consumers", func() error { return rig.Says(h.runAs("prom", monitor, "consumers"), "may not see the names") })
 	wantText(t, h.runAs("smf", writer, "top", "--by", "user"), "no answer from 1 group")
+	wantText(t, h.runAs("smf", writer, "consumers"), "need the role monitor")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,7 +21,10 @@ func AskLeaders[T any](ctx context.Context, c *Client, timeout time.Duration, ur
 	var asking sync.WaitGroup
 	for i, g := range groups {
 		asking.Go(func() {
+			withholding := slices.IndexFunc(g.Slots, Process.Withholds)
 			switch leader := g.Leader(); {
+			case leader == nil && withholding >= 0:
+				errs[i] = g.Slots[withholding].Err
 			case leader == nil:
 				errs[i] = fmt.Errorf("it shows no leader: see `%s`", c.StatusCommand(g.Number))
 			case signs:
