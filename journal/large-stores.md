@@ -60,6 +60,6 @@ The crowded rows differ by up to a third between runs of one build, so they show
 ## What gained nothing, and what is left
 
 - Loading each record's first line in place of prefetching it, or prefetching all 32 records at once: 801, 802 and 818 ns, taking turns round by round in one process.
-- **Indexes, cells and replies are still in small pages.** With Go's whole heap in huge ones, the medians of three crowded runs were 607, 627 and 365 ns, against 663, 725 and 440. But the loop would then touch fresh huge pages itself. Moving them out of the heap needs shards of one fixed size, and was not built.
+- **Indexes, cells and replies are still in small pages.** With Go's whole heap in huge ones, the medians of three crowded runs were 607, 627 and 365 ns, against 663, 725 and 440. But the loop would then touch fresh huge pages itself. Moving them out of the heap needs shards of one fixed size, and was not built. They are [now merged afterwards](what-every-copy-pays.md).
 - The tree of tags takes a tenth of a follower's time and 54 MB, for the hash tag of each key. Only a leader that is searched needs it, but a new one would then be slow for seconds.
 - In a real, crowded voter the store took about twice as long as in the benchmark, with compression's second pass over each entry, and was 31% of the CPU.
