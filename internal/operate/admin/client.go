@@ -21,6 +21,8 @@ const longestReply = 4 << 20
 type Client struct {
 	Config *fleet.Config
 	Caller *adminapi.Caller
+	// SkipsLost has looks take the processes of lost sites for silent, without asking.
+	SkipsLost bool
 }
 
 // NewClient returns a client that uses TLS and the password wherever the fleet requires them.

@@ -182,7 +182,9 @@ func (c *Client) search(ctx context.Context, group int) []Answer {
 func (c *Client) askStatus(ctx context.Context, addr string, group int) (*adminapi.Status, error) {
 	had, began := LookTime(ctx), time.Now()
 	timeout := had
-	if c.Config.IsLost(fleet.HostOf(addr)) {
+	if isLost := c.Config.IsLost(fleet.HostOf(addr)); isLost && c.SkipsLost {
+		timeout = 0
+	} else if isLost {
 		timeout = NamePatience
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -19,7 +19,8 @@ type Layout struct {
 	// Unpinned is an error if its pods are in two zones by chance.
 	Unpinned error
 	// Urgent means that a take-over is under way, and whatever only adds protection is to wait for that.
-	Urgent bool
+	// Confirmed means that it has its plan, so it need not wait for a group to find out that it is stuck.
+	Urgent, Confirmed bool
 	// Groups has the witnesses first.
 	Groups []*Group
 

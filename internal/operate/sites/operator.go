@@ -36,6 +36,7 @@ type Operator struct {
 
 	confirmed *TakeOver
 	urgent    bool  // see [Layout.Urgent]
+	skipsLost bool  // see [admin.Client.SkipsLost]
 	leftOut   []int // see [Group.LeftOut]
 
 	// These are from the last look.
@@ -60,7 +61,7 @@ func (o *Operator) look(ctx context.Context, onlyWitnesses bool) (*Layout, error
 		o.client = admin.NewClient(config)
 	}
 	l.Groups = slices.DeleteFunc(l.Groups, func(g *Group) bool { return onlyWitnesses && !witness.Is(g.Number) })
-	l.Urgent = o.urgent
+	l.Urgent, l.Confirmed, o.client.SkipsLost = o.urgent, o.urgent && o.confirmed != nil, o.skipsLost
 	o.running = l.observe(ctx, o.client)
 	for _, g := range l.Groups {
 		g.LeftOut = slices.Contains(o.leftOut, g.Number)
@@ -221,6 +222,7 @@ type rule func(*Layout, *Group) (Step, error)
 func (o *Operator) drive(ctx context.Context, review func(*Layout) error, next rule) (*Layout, error) {
 	for progressed, onlyWitnesses := time.Now(), false; ; {
 		began := time.Now()
+		o.skipsLost = o.confirmed != nil && began.Sub(progressed) < settleTime // after that, the zone may be back, and be leading
 		l, err := o.look(ctx, onlyWitnesses)
 		rest := admin.RestAfter(began)
 		if err == nil && review != nil && !onlyWitnesses {

@@ -52,12 +52,17 @@ func (l *Layout) lacksMajority() bool {
 // needsTakeOver reports whether a data group has lost its majority or its records with one of two zones.
 func (l *Layout) needsTakeOver(g *Group) bool {
 	return l.hasLostOneOfTwo() && !witness.Is(g.Number) && g.Condition < Electing &&
-		(g.LacksRecord || g.shape().Commits(g.count(func(s Slot) bool { return l.isLost(s.Home) })))
+		(l.Confirmed || g.LacksRecord || g.shape().Commits(g.count(func(s Slot) bool { return l.isLost(s.Home) })))
 }
 
 // awake counts the slots that would answer a survey.
 func (l *Layout) awake(g *Group) int {
 	return g.count(func(s Slot) bool { return l.refuge(s).Activity > StandingBy })
+}
+
+// hasSeatedQuorum reports whether a majority of a group's voters run on, outside the lost sites.
+func (l *Layout) hasSeatedQuorum(g *Group) bool {
+	return g.shape().Commits(g.count(func(s Slot) bool { return l.refuge(s).Seated }))
 }
 
 // nextToTakeOver wakes only the stand-ins that a roll call needs. The others are seated later, if their machines have room.
@@ -69,7 +74,7 @@ func (l *Layout) nextToTakeOver(g *Group) (Step, error) {
 		} else if err := l.checkRunning(g); err != nil {
 			return Step{}, err
 		}
-	case g.Stuck && !l.lacksWitness(g):
+	case (g.Stuck || l.Confirmed && !l.hasSeatedQuorum(g)) && !l.lacksWitness(g):
 		return Step{Action: Recover, Voter: g.voter(0)}, nil
 	}
 	return Step{}, errNotServing(g)
@@ -88,7 +93,7 @@ func (o *Operator) planTakeOver(ctx context.Context, l *Layout) *TakeOver {
 			t.lastEra = max(t.lastEra, g.Era)
 		}
 		switch {
-		case !t.Forgets || witness.Is(g.Number) || g.shape().Commits(g.count(func(s Slot) bool { return l.refuge(s).Seated })):
+		case !t.Forgets || witness.Is(g.Number) || l.hasSeatedQuorum(g):
 		case g.shape().Commits(l.awake(g)):
 			restarted = append(restarted, g.Number)
 		default:

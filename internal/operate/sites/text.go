@@ -55,7 +55,11 @@ func (t *TakeOver) Print(p admin.Printer) {
 		p.Printf("  restart each group from its voters there and from the witnesses, which have every saved write between them\n")
 		p.Printf("  fence the voters in %s, even if they still run\n", t.Lost)
 	}
-	p.Printf("%s nothing. A group whose disks turn out to lack a saved write stays stopped, and is named.\n", p.Alarm("Could be lost:"))
+	loss := "nothing"
+	if len(t.Doubted) > 0 {
+		loss += ", unless a disk has been restored"
+	}
+	p.Printf("%s %s. A group whose disks turn out to lack a saved write stays stopped, and is named.\n", p.Alarm("Could be lost:"), loss)
 	if len(t.Doubted) > 0 {
 		p.Printf("%s a voter of %s has restarted, so nothing shows whether its disk has been restored. If one has, its last writes are lost. "+
 			"Either way clients are told of a possible loss there, and the aliases are repaired.\n", p.Alarm("Not proved:"), someGroups(t.Doubted))
