@@ -58,8 +58,28 @@ The way out of either loss took up to seven commands, and after the west's it co
 | Why does `recover` not use that? | Memory cannot show that no later era has begun, and only `site lose` asks for the operator's word on that | A voter that has heard of a later era attests nothing |
 | How many stand-ins come first? | Those that a roll call needs: one for each group without the east, none without the west | With all 124 at once, 40 groups took 43 s, and were put on machines whose room nothing had checked. With 40 they took 31 |
 | How long does a survey wait for the lost zone? | The command names the lost slots, and the survey ends at its least time | In an outage each survey runs out, and any stray answer doubles the next. Single surveys took up to 13 s. Naming the slots took the 31 s to 21 |
+| Does each look wait for the lost zone? | Not while steps follow each other. After 5 s without one it does, since that zone may be back, and be leading | Each look took half a second, and a take-over has about fifteen |
 | In how many plans are the groups recovered? | One, if all are ready within 5 s | After the west's loss each plan reads every log. A first plan of 9 groups took as long as one of 40 |
 
 A group with no record used to be left out of `recover --all` until it latched, and was then asked for in `--dead`. It now counts as latched. A host that is down no longer holds a take-over up, if the other far log fits the records.
 
 **A write pays nothing for any of this.** The memory is copied when a process changes its role, and is sent only in answer to an operator's survey.
+
+## The runs
+All twelve hosts shared three cores, on a machine whose load was 80 to 530, and whose one disk many others used. The times are from the confirmation, with 40 groups. The aim is 30 s.
+
+| the lost zone | disks | until every group served, s | until the command ended | `site return` |
+|---|---|---|--:|--:|
+| east, by `go run ./tools/zones -groups 40 two-zones` | shared | 22.5 | 85 | 166 |
+| east, on loopback | shared | 21 | | |
+| west, by that tool | shared | **42.4** | 92 | 165 |
+| west, on loopback | shared | **34** | | |
+| the same, once looks skipped the lost zone | shared | **over 30**, with 39 groups at 26 | | |
+| the same, once the command no longer waited for groups to notice | shared | over 25, twice. Both runs were ended then | | |
+| the same | in memory | 20 | | |
+
+So the east's loss met the aim, and the west's met it only with disks in memory. Neither of the last two changes was shown to gain by itself: the noise is larger. Nothing was run on a quiet machine.
+Seats and the return take one group at a time on each host, which is right for large stores and slow for these empty ones.
+
+With four groups, 600 updates a second and a link whose bare round trip took 10.8 ms, the median rose from 2.8, 3.2 and 2.7 ms to 17.5, 18.5 and 17.2. **That misses the aim of 11 ms more by about 4.**
+The likely cause, which was not checked, is that a leader on busy processors spaces its rounds by up to twice what one takes. Writes in turn rose by 10.4 ms, as above.
