@@ -71,3 +71,6 @@ On average a call also waits 1.2 ms for its pacer, 1.15 for [spacing](client-on-
 - **A record of one line for each call.** It would save about ten lines at each of three stages, or 0.6 µs. It needs a second form of admission, throttles, deadlines and positions.
 - **Fewer packets in `four` and `crowd`.** `four` has one call in flight on a connection, on average, so nothing can share a packet unless a lone call waits. `crowd` has one for each call or two, and a longer gap is paid in latency. Only about a tenth of the segments were bare acknowledgements.
 - **TLS records of our own,** which would save two copies. That is not ours to write.
+- **Pacers that keep their threads, and a poller that turns less often while pipelines look for input** ([the patch](patches/pacers-that-keep-their-threads.diff)). On two cores the first cost a quarter more, though the runtime then had no processor to spare, and the second showed nothing. Neither was timed on a whole machine.
+
+Blocking calls share the ring, the footprints and the stock, but their CPU was not timed by itself.

@@ -36,6 +36,8 @@ With 300 sessions of 64 bytes, and 1,500 of 32 KiB, single runs on four crowded 
 
 A later tour, with values of 700 and 90,000 bytes on four crowded cores, added a plain library's procedures through the proxy. Its worst gap was the proxy's ordered pipelines, at a seventeenth of go-redis's rate. [That of `GET`s is mended](the-proxys-speed.md#reads-in-order).
 
+There a lone caller looked a session up and modified it through the proxy in 2.3 ms. That was go-redis and not C, and neither etcd nor Nudsf was timed again.
+
 ## Leads
 
 - **Ordered `SET`s through the proxy** wait for a round at each change of group: 1,600 a second over three groups, for go-redis's 27,700. Only `CLIENT UNORDERED` avoids that.

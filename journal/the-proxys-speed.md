@@ -1,7 +1,7 @@
 # What keeps the proxy from 150,000 commands a second
 <!-- topic: Redis's protocol and programs -->
 
-The aims were 150,000 commands a second from 1,000 connections on four cores, and pipelined reads that are as quick in order as unordered. **Neither is met,** though the first now lacks only a quicker fleet.
+The aims were 150,000 commands a second from 1,000 connections on four cores, and pipelined reads that are as quick in order as unordered. **Neither is met,** though both are much nearer.
 
 ## Many connections
 
