@@ -83,3 +83,6 @@ Seats and the return take one group at a time on each host, which is right for l
 
 With four groups, 600 updates a second and a link whose bare round trip took 10.8 ms, the median rose from 2.8, 3.2 and 2.7 ms to 17.5, 18.5 and 17.2. **That misses the aim of 11 ms more by about 4.**
 The likely cause, which was not checked, is that a leader on busy processors spaces its rounds by up to twice what one takes. Writes in turn rose by 10.4 ms, as above.
+
+The outside check's scenario `two-sites` cuts each zone in turn under load, with two groups. Three faults in four are power cuts that drop what was not synced, and three in four end in a take-over.
+Its first run found [a bug](bugs/a-healed-cut-latched-the-zone-that-had-gone-on.md). Seeds 1 to 3 then had **25 faults** and 255,000 calls, with no breach. The aim was 100 power cuts of each zone, for which `-only two-sites -seconds 12000` should do on a quiet machine. That was not run.
