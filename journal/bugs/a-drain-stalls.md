@@ -24,8 +24,9 @@ The blocked threads were all in `fdatasync`. In five runs only one election was 
 |---|---|---|
 | before | 1,180; 279; 295; 328; 360; and 1,507 with three cores stolen | 6 to 10 |
 | causes 1 and 2 mended | 156; **1,114** | 7.7; 9.1 |
+| all three, with 1.2 and 0.7 cores stolen | [754; 295](../runs/the-events-at-02dea5c5.md) | 10.3; 9.7 |
 
-The two were not timed apart. **The run of 1,114 ms is not explained.** Its stall came later, as the voters caught up, with quick writes to the disk, 13 cores in the kernel and three elections.
+So the stall is not shown to be gone. The changes were not timed apart. **The run of 1,114 ms is not explained.** Its stall came later, as the voters caught up, with quick writes to the disk, 13 cores in the kernel and three elections.
 It was that machine's first large fleet, so a guess is memory that the host had yet to supply. Two runs also stalled for 0.2 and 1.1 s before any voter stopped. So this row cannot come near 15 ms on one such machine.
 
 **Not built.** `SCHED_IDLE` for a start would need no measuring. But a process cannot leave it without a privilege, it has no effect between containers, and a full machine could starve it for ever.
