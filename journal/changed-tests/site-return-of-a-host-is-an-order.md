@@ -5,4 +5,4 @@ No scenario had returned a single host, and the first that did, `dead-host-ext4`
 
 **Why it is as strict.** The order must still name that process's host, and overlap the time between the refusal and the readiness. The same record then had no breach, and all 16 forgeries of it were caught.
 
-**A second reader** has yet to see this.
+**A second reader (a model) agrees.** The return of another host still excuses nothing.

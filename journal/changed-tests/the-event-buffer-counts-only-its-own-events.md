@@ -4,3 +4,5 @@
 A call under way, or a session of that load that expired, then added an event. With [a longer interval](../rounds-by-rate.md) its first seed counted 31 for 30, and with a pause for the calls several of 40 seeds still miscounted.
 
 It now starts no load. Its counts and seeds are as they were, and it passes on 40.
+
+**A second reader (a model) agrees.** The counts are still exact, and they could not be beside that load.
