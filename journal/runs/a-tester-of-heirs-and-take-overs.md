@@ -11,7 +11,7 @@ A model that wrote none of the changes did this, on four shared cores of a machi
 
 ## The outside check
 
-Clients ran at an eighth to a third of their usual rate. The first seven had seed 20270110.
+Clients ran at an eighth to a third of their usual rate. The first seven rows had seed 20270110.
 
 | build | scenario | calls | faults | breaches |
 |---|---|--:|--:|--:|
@@ -23,6 +23,7 @@ Clients ran at an eighth to a third of their usual rate. The first seven had see
 | `b98be1c8` | `proxy` | 48,184 | 32 | 0 |
 | | `upgrade-mixed`, at half that rate | 97,713 | 52 | 0 |
 | `b0820654` | `upgrade`, cut to two groups on five hosts: from `edbca18c`, back, forward and `--finish` | 60,548 | 3 | 0 |
+| `3f75813b` | `witnesses`, `pools`, `functions` | 48,753 | 45 | 0 |
 
 The first build's runs had up to four scenarios on those cores at once, which was too many.
 
@@ -38,7 +39,7 @@ These used the outside check's clients and judge, and were not kept.
 
 | what | size | calls | breaches |
 |---|---|--:|--:|
-| Heirs after one second of silence. Two or three hosts at a time were paused, cut off, killed or restored. Then came a power cut, a split in halves, or a `site return` that was killed | 91 faults, with shared and with separate witnesses. 49 heirs started, and 31 folders were moved aside | 79,838 | 0 |
+| Heirs after one second of silence. Two or three hosts at a time were paused, cut off, killed or restored. Then came a power cut, a split in halves, or a `site return` that was killed | 90 faults, with shared and with separate witnesses. 49 heirs started, and 31 folders were moved aside | 79,838 | 0 |
 | One of two zones was cut off, and `site lose` was killed, or the cut healed while it ran. Six heals came as the first emptied witness began to serve | 25 losses on four builds, the last 12 on `3f75813b` | 106,264 | 0 |
 | Pipelines of 5 to 40 `GET`s through the proxy, on keys of three groups that one writer set in turn, while voters were killed and paused | 2,734 pipelines, 4,931 writes and 17 faults. With `--unordered` the same check found 3 reads out of order in 3,350 | | 0 |
 
