@@ -7,7 +7,7 @@ The documents said to switch the west off first, which whoever is cut off from i
 
 **Cause.** A witness that hears of a later era tests whether it still has a quorum, and latches both eras if so, since its groups may have served on its receipts. The west's had a quorum. But its groups could not have served: three voters of each were in the east.
 
-**Fix.** The order that restarts such a witness names the latest era of any data group, and the new roster keeps that. The old era gives way, unless a later era than that owns one of its records. Only a take-over in the west leaves such an owner, so two zones that have both gone on still latch.
+**Fix.** The order that restarts such a witness names the latest era of each data group, and the new roster keeps that. The old era gives way, unless a later era owns one of that group's records. Only a take-over in the west leaves such an owner, so two zones that have both gone on still latch.
 
 | option | why not |
 |---|---|
@@ -16,6 +16,9 @@ The documents said to switch the west off first, which whoever is cut off from i
 | it gives way if it has given no receipt since the new era began | that takes clocks in both zones |
 | it gives way to every later era | a witness that is wrongly named as dead in three zones can have whole groups on its side |
 
-**Cost.** Two numbers in a witness's roster. The order has them only if all its processes have feature level 7.
+At first it named one era for the whole fleet. But only operators' clocks order the eras of different groups. If the west took over some groups, and another's era was above their new ones, the witness gave way and hid the fork.
+A second reader found that, and the simulator repeated it at the witness. A group of which the east can see no era still goes by the latest of all, but no plan calls such a group lossless.
+
+**Cost.** One number for each group, in a witness's roster. The order has them only if all its processes have feature level 7.
 
 **Tests.** `TestAWitnessThatWasGivenUpWithItsZoneGivesWayUnlessANewEraHasUsedIt`, `TestTheSecondOfTwoZonesIsGivenUpWhileItRunsAndItsReturnStopsNothing`, and `no_hidden_fork` in `spec/twosites.pml`.

@@ -200,7 +200,10 @@ var coreMutants = []mutant{
 		{"protocol/voter/promise.go", "!v.dir.Busy.Over()", "false"},
 	}},
 	{"an unreachable copy waits for ever", "TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits", []edit{
-		{"protocol/voter/claimant.go", "c.claims.GoUnanswered()", "false"},
+		{"protocol/voter/claimant.go", `"" && c.claims.GoUnanswered()`, `"" && false`},
+	}},
+	{"an heir asks for no roster", "TestAnHeirFindsALeaderWhoseNameLeadsToACopy", []edit{
+		{"protocol/voter/claimant.go", "if c.voter.abstains() &&", "if false &&"},
 	}},
 	{"a learner waits for ever for a third voter", "TestALearnerIsAbandonedIfTheGroupCannotDoWithoutItsIncumbent", []edit{
 		{"protocol/voter/handoff.go", "if needsIncumbent &&", "if false &&"},

@@ -42,7 +42,10 @@ var twoSiteMutants = []mutant{
 		{"protocol/voter/gate.go", " && !m.wasGivenUp(r)", ""},
 	}},
 	{"a witness that was given up hides a take-over", givenUpTest, []edit{
-		{"protocol/roster/era.go", " && lastOwner <= g.Owners", ""},
+		{"protocol/roster/era.go", " && !records.HasOwnerAfter(g.Owners)", ""},
+	}},
+	{"another group's era hides a take-over", givenUpTest, []edit{
+		{"store/witness/table.go", "cmp.Or(eras[number],", "cmp.Or(0,"},
 	}},
 	{"a survey waits for a lost site", "TestAnOperatorsSurveyDoesNotWaitForALostSite", []edit{
 		{"protocol/voter/survey.go", "return len(s.lost) > 0 &&", "return false &&"},

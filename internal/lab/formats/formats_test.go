@@ -79,7 +79,7 @@ func TestConstants(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	first.Outvoted, first.Records, first.Lossy, first.Lossless = nil, nil, false, false
 	first.DatedIDs, first.Horizon, first.DoubtsRecords, first.InPlace = false, writeid.Span{}, false, false
-	first.EndsErasUpTo = 0
+	first.EndsErasUpTo = nil
 	first.Sign(key)
 	order.Sign(key)
 	var text strings.Builder

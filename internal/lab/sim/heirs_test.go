@@ -38,6 +38,16 @@ func TestAnHeirWhoseClockIsWrongTakesNoSlotFromAVoterThatAnswers(t *testing.T) {
 	})
 }
 
+func TestAnHeirFindsALeaderWhoseNameLeadsToACopy(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, _, _, _ := serving(w)
+		twin := w.Start(a.Namesake(a.Dir.Copy()))
+		w.Await("the copy is refused", twin.Is(voter.Refused))
+		b.Vanish()
+		seated(w, startHeir(w, b))
+	})
+}
+
 // With the heir, three slots would lack the write: its own, and the two that are restored.
 func TestAnHeirIsNoSlotOfARollCallUntilItIsAdmitted(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -95,10 +95,12 @@ func (w *World) Survey(p *Process, then func(orders.Plan)) { w.SurveySide(p, "",
 // SurveySide is Survey with --side.
 func (w *World) SurveySide(p *Process, side string, then func(orders.Plan)) {
 	p.input(func(now time.Duration) {
-		shown := maps.Clone(w.referee.shown)
+		if p.awaitedPlans++; p.awaitedPlans == 1 { // later operators share its survey
+			p.shownAtSurvey = maps.Clone(w.referee.shown)
+		}
 		p.voter.Plan(now, side, w.lostSlots, func(plan orders.Plan, err error) {
-			if err == nil && !p.dead {
-				w.referee.checkAttested(&plan, shown)
+			if p.awaitedPlans--; err == nil && !p.dead {
+				w.referee.checkAttested(&plan, p.shownAtSurvey)
 				w.After(w.latency(), func() { then(plan) })
 			}
 		})

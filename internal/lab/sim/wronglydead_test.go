@@ -69,7 +69,8 @@ func TestAWitnessThatWasGivenUpWithItsZoneGivesWayUnlessANewEraHasUsedIt(t *test
 				}
 				order, err := plan(x.World, east[0]).Order(orders.Recover, x.operatorsClock())
 				x.Require("there is an order", err == nil)
-				order.Lossy, order.EndsErasUpTo = true, w.Roster().Era
+				anotherGroups := w.Roster().Era + 1e6 // from an operator whose clock was ahead
+				order.Lossy, order.EndsErasUpTo = true, []uint64{w.Roster().Era, anotherGroups}
 				x.give(east[0], order)
 				seated(x.World, east...)
 				x.Heal()

@@ -63,7 +63,7 @@ type GroupPlan struct {
 	// InDoubt means that a witness keeps its records only as evidence for its groups' recoveries. See [witness.Table.InDoubt].
 	InDoubt bool
 	// EndsErasUpTo may be set before a witness's recovery begins. It is as in [orders.Order].
-	EndsErasUpTo uint64
+	EndsErasUpTo []uint64
 	// Attested means that it is not lossy, though it lacks a record, since three of its voters remember what they stored.
 	Attested bool
 	// MustBeDead is what the operator has to vouch for.

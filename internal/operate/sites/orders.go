@@ -114,7 +114,7 @@ func (o *Operator) recover(ctx context.Context, l *Layout, group int) error {
 	if err != nil {
 		return err
 	} else if part.Lossy && !part.InDoubt {
-		part.EndsErasUpTo = o.confirmed.lastEra
+		part.EndsErasUpTo = o.confirmed.lastEras
 	}
 	if err := recovery.Recover(ctx, o.client, plan); err != nil {
 		return err

@@ -32,7 +32,14 @@ type TakeOver struct {
 	// Short are those that have too few voters left to have every write.
 	Doubted, Short []int
 
-	lastEra uint64 // of any data group
+	lastEras []uint64 // by data group
+}
+
+func (t *TakeOver) sawEra(group int, era uint64) {
+	for len(t.lastEras) <= group {
+		t.lastEras = append(t.lastEras, 0)
+	}
+	t.lastEras[group] = max(t.lastEras[group], era)
 }
 
 func (t *TakeOver) Error() string {
@@ -90,7 +97,7 @@ func (o *Operator) planTakeOver(ctx context.Context, l *Layout) *TakeOver {
 	var restarted []int
 	for _, g := range l.Groups {
 		if !witness.Is(g.Number) {
-			t.lastEra = max(t.lastEra, g.Era)
+			t.sawEra(g.Number, g.Era)
 		}
 		switch {
 		case !t.Forgets || witness.Is(g.Number) || l.hasSeatedQuorum(g):
@@ -102,7 +109,7 @@ func (o *Operator) planTakeOver(ctx context.Context, l *Layout) *TakeOver {
 	}
 	for _, f := range recovery.Survey(ctx, o.client, restarted) { // their processes may only have given up their incarnations
 		if f.Err == nil && len(f.Survey.Lineage) > 0 {
-			t.lastEra = max(t.lastEra, f.Survey.Lineage[len(f.Survey.Lineage)-1].Era)
+			t.sawEra(f.Group.Number, f.Survey.Lineage[len(f.Survey.Lineage)-1].Era)
 		}
 		switch {
 		case f.Err == nil && (f.Survey.Attested || f.Survey.Serving):

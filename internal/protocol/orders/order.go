@@ -59,7 +59,7 @@ type Order struct {
 	// DoubtsRecords has a witness's lossy recover keep its records in doubt.
 	DoubtsRecords bool `json:"doubts_records,omitzero"`
 	// EndsErasUpTo is for a witness that goes on without the zone of its majority, and only at [session.SeventhLevel]. See [roster.GivenUp].
-	EndsErasUpTo uint64 `json:"ends_eras_up_to,omitzero"`
+	EndsErasUpTo []uint64 `json:"ends_eras_up_to,omitzero"`
 	// Level is the feature level to which the founding rises, if all its voters offer that.
 	Level int `json:"level,omitzero"`
 	// Records is set in a recover of a group that has witnesses.

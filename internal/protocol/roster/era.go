@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/witness"
 )
 
 // A FoundingID is random. It tells apart two foundings that are otherwise equal,
@@ -93,15 +94,18 @@ func (r *Roster) Founding() Founding {
 // and so has accepted the loss of whatever only that era holds.
 func (r *Roster) WritesOff(era uint64) bool { return era < r.LastOperatorEra() }
 
-// GivenUp says that a witness's eras before one were left behind in a zone that may only be cut off, and that all
+// GivenUp says that a witness's eras before one were left behind in a zone that may only be cut off, and that
 // its groups' eras up to Owners were about to be ended. Those earlier eras can serve nobody, unless a later owner has come to them.
 type GivenUp struct {
 	Before uint64 `json:"before"`
-	Owners uint64 `json:"owners"`
+	// Owners has an era for each group, by its number. Only clocks order the eras of different groups.
+	Owners []uint64 `json:"owners"`
 }
 
-// Covers reports whether a witness's era may give way with no latch, if the latest owner of its records is this.
-func (g GivenUp) Covers(era, lastOwner uint64) bool { return era < g.Before && lastOwner <= g.Owners }
+// Covers reports whether a witness's era may give way with no latch, if it has these records.
+func (g GivenUp) Covers(era uint64, records *witness.Table) bool {
+	return era < g.Before && !records.HasOwnerAfter(g.Owners)
+}
 
 // OldestVouchedEra returns the era before which all have been written off, or are too old to be remembered.
 func (r *Roster) OldestVouchedEra() uint64 {

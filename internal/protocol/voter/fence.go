@@ -52,7 +52,7 @@ func (m *member) servesClients() bool {
 // A latch would only stop the other zone when the cut heals.
 func (m *member) wasGivenUp(later *roster.Roster) bool {
 	records := m.Sessions.Records()
-	return records != nil && later.GivenUp.Covers(m.me.Era, records.LastOwner())
+	return records != nil && later.GivenUp.Covers(m.me.Era, records)
 }
 
 // driveFenceTest may stop the member. The others believe a fork only from a seated boot key, which a latch gives up.

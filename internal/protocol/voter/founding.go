@@ -58,7 +58,7 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 		f.fillRandom(state.TailKey[:]) // a later pass would be unknown to the forks of earlier disks
 		state.Roster.Rebuilt = recovers
 	}
-	if recovers && f.order.EndsErasUpTo != 0 {
+	if recovers && len(f.order.EndsErasUpTo) > 0 {
 		state.Roster.GivenUp = roster.GivenUp{Before: f.Term, Owners: f.order.EndsErasUpTo}
 	}
 	var witnessed witness.Ceilings

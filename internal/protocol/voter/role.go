@@ -45,6 +45,7 @@ type transitions interface {
 	becomeMember(start) *member
 	diskFailed(error)
 	latchFork(*message.Fork)
+	abstains() bool
 }
 
 // A start is what a new incarnation begins from.

@@ -1,6 +1,9 @@
 package witness
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A Table is all the records of one witness. Tables that apply the same requests are equal.
 // The zero value is empty and ready for use.
@@ -42,14 +45,17 @@ func (t *Table) Len() (n int) {
 	return n
 }
 
-// LastOwner returns the latest era that owns a record.
-func (t *Table) LastOwner() (era uint64) {
-	for _, g := range t.groups {
+// HasOwnerAfter reports whether some record's owner is later than its group's era in a list. One whose era is unknown
+// has zero there, and goes by the latest of all. Those beyond the list are out of use.
+func (t *Table) HasOwnerAfter(eras []uint64) bool {
+	for number, g := range t.groups {
 		for _, r := range g.records {
-			era = max(era, r.Owner.Era)
+			if number < len(eras) && r.Owner.Era > cmp.Or(eras[number], slices.Max(eras)) {
+				return true
+			}
 		}
 	}
-	return era
+	return false
 }
 
 func (t *Table) find(q *Request) *kept {

@@ -1,0 +1,15 @@
+# An heir could not find a leader whose name was taken
+
+**Found by** the first random runs with heirs, in 6 of about 1,500 seeds.
+
+**How it showed.** The group served, and an heir waited for good beside an empty slot. No write was lost.
+
+**Cause.** The leader's name led to a refused copy. Any other claimant learns the leader's own address from its surveys, and an heir makes none.
+
+**Fix.** An heir whose claims go unanswered asks for the voters' rosters. Letting it survey would also have let it latch, and call a roll.
+
+**Left.** If every voter's name leads to a copy, no roster comes, and the heir still waits. That was one seed in 3,000 (902465).
+
+**Cost.** One more message with each claim, after ten seconds with no ruling.
+
+**Tests.** `TestAnHeirFindsALeaderWhoseNameLeadsToACopy` and `TestRandomWithHeirs`.
