@@ -71,7 +71,7 @@ It keeps no account of who is expected, as edbca18c's gathering did: a fixed 0.6
 
 Only fleets of 2 to 20 groups keep it, and only below half load. Aligned, `forty` had 19.7/33 at 8 ms and 36/119 at 6, against 12.0/23 and 14.6/28. The dozen had 17.9/46 against 14.7/28. `four` had 8.4/16.9 at 74 µs against 8.3/14.5 at 84.
 
-**The beat as it was merged has not been timed on an idle machine.** Its nearest trial is that of the fixed 0.6 ms, whose witness neither overlapped nor had a spare follower. I expect `ten` to take about 240 µs and 5.8 ms on a calm host, so it gives back half of the first rule's gain in time.
+As merged, `ten` [has edbca18c's CPU again](runs/the-second-redesigns-beside-edbca18c.md), and gives back most of the first rule's gain in time. A witness gathers for at most two beats after its last round, since a reader found that a wall clock which stood still would stall it.
 On five crowded cores, four groups took 271 µs with it and 283 without, and the witness had 528 rounds a second for 782.
 
 ## The other rows

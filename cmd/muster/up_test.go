@@ -127,7 +127,7 @@ func TestUpWritesNoFleetOnAPortInUse(t *testing.T) {
 func TestHelpAndVersion(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
-	for args, want := range map[string]string{"": "Commands:", "help": "Commands:", "help up": "--base-port", "--version": "muster "} {
+	for args, want := range map[string]string{"": "Create and run a fleet\n  up ", "help": "Create and run a fleet\n  up ", "help up": "--base-port", "--version": "muster "} {
 		wantText(t, rigtest.Output(t, exec.Command(f.Binary, strings.Fields(args)...)), want)
 	}
 }

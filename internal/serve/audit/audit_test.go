@@ -5,12 +5,13 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/muster/internal/lab/bubble"
 )
 
 func TestAFloodIsCountedAndHidesNoOtherKind(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var text strings.Builder
 		log := New(slog.New(slog.NewTextHandler(&text, nil)))
 		for i := range 1000 {

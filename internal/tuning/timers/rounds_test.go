@@ -27,3 +27,19 @@ func TestASmallRoundWaitsForTheLastOnesSyncs(t *testing.T) {
 		}
 	}
 }
+
+func TestAWitnessWhoseWallClockStandsStillBeginsItsRound(t *testing.T) {
+	c := &Clock{Timing: Default(), Now: time.Hour}
+	c.Read = func() time.Duration { return c.Now }
+	p := Pacing{Clock: c, Shared: true, Wall: func() time.Time { return time.Unix(1, 0) }}
+	p.BeganAt = c.Now
+	for waits := 0; p.With(1, false, false).Next() > c.Now; waits++ {
+		if waits == 100 {
+			t.Fatalf("it still gathers notes after %v", c.Now-p.BeganAt)
+		}
+		c.Now = p.With(1, false, false).Next()
+	}
+	if c.Now == p.BeganAt {
+		t.Error("it did not gather at all")
+	}
+}
