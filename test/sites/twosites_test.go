@@ -215,12 +215,23 @@ func TestStatusLeadsThroughACutBetweenTwoZonesAndAnInterruptedTakeOver(t *testin
 		s.must(s.Network.Partition(s.In("east"), s.In("west")))
 		lose := s.soleAdvice("not each other")
 		s.PowerOff(s.In(lose[1])...)
+		// Asking the voters would wait for the dark zone, and the command could end meanwhile.
 		s.interrupt(func() error {
+			logs, err := filepath.Glob(filepath.Join(s.Root, "*", "logs", "g*.log"))
+			s.must(err)
+			for _, log := range logs {
+				if text, _ := os.ReadFile(log); strings.Contains(string(text), "the witnesses give this era no more receipts") {
+					return nil
+				}
+			}
+			return errors.New("no witness has refused a group yet")
+		}, append(lose, "--confirm", rig.PlanIn(s.planWithout(lose[1])))...)
+		s.Await("the groups miss their records", func() error {
 			if !slices.ContainsFunc(s.look(), (*admin.Group).LacksRecord) {
-				return errors.New("no group has missed its records yet")
+				return errors.New("none has yet")
 			}
 			return nil
-		}, append(lose, "--confirm", rig.PlanIn(s.planWithout(lose[1])))...)
+		})
 		s.MustRun("pull")
 		lose = s.soleAdvice("not every group serves without it")
 		plan, _ := s.Run("site", lose...)
