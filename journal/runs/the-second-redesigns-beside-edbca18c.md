@@ -25,3 +25,23 @@ Both builds had the new generator and Go client, so the client's gain is not sho
 | | now | 36, 31, 19 | 176, 200, 75 | 289, 326, 136 | 0 | 186, 172, 160 | 4.6, 4.9, 1.9 |
 
 The host stole too much for a verdict on `bursty` or `forty`. Both builds fail calls in `bursty` on such a host.
+
+## The carrier
+
+This is bed3cb8d, on a third machine, with `carrier --sessions 50000 --duration 10s`: the whole rate, but 400,000 sessions. The row now has eight groups and 16 pacers, where it had twelve of each.
+
+| build | thousands a second | write p50 | p99 | creates' p99 | failed | servers + client, µs | cores stolen |
+|---|---|---|---|---|---|---|---|
+| edbca18c | 349, 282, 578 | 5,014, 5,014, 1,016 | over 5,100 | over 5,200 | 4.1M, 4.8M, 2.0M | 39 + 20, 33 + 19, 23 + 14 | 0.8, 0, 0.1 |
+| now | 850, 848, 836 | 18, 40, 225 | 70, 204, 1,163 | 146, 5,014, 5,014 | 0, 5,646, 35,388 | 20 + 9, 20 + 11, 20 + 11 | 0, 0.3, 1.1 |
+| now, in six groups | 850, 843, 850 | 17, 29, 23 | 48, 354, 93 | 85, 5,014, 336 | 0, 16,159, 0 | 19 + 9, 19 + 10, 19 + 10 | 0, 0.2, 0.4 |
+
+The machine is full, so a third of a stolen core decides between tens of milliseconds and failed calls. With nine million sessions, [two runs at about 630,000 a second](../what-every-copy-pays.md) built queues of seconds.
+
+## The next bottlenecks
+
+1. [A busy leader never leaves a slow machine](the-carrier-on-separate-machines.md), and one overloaded group fails creates in all.
+2. CPU: 29 µs a command, where about 24 are to be had. [The profile is flat](../eight-groups.md).
+3. At full size the disk has spells in which a flush takes ten times as long. Their cause is unknown.
+4. No rate of the carrier's load holds 15 ms for creates, which take two rounds of 8 ms or more.
+5. By calculation, the sweeper of aliases adds a third more commands after four minutes, which no row is long enough to show.
