@@ -16,7 +16,7 @@ Each case begins with `sendBeyondTheWindow("INCR a", write)`. Another connection
 | the write | the later command | it waited |
 |---|---|---|
 | `LOOKUP.RESERVE x n k` | `GET x` | yes |
-| `SESSION.CREATE k v LOOKUP n x RESERVE` | `GET k` | yes |
+| `SESSION.CREATE k smf v LOOKUP n x RESERVE` | `GET k` | yes |
 | the same | `LOOKUP.RESERVE x n other`, or `GET x` | **no** |
 | `SESSION.CREATE k v ALIAS x RESERVE` | `GET x` | **no** |
 | `OWNER.FENCE k old`, or `SESSION.TAKEOVER old new` | `SESSION.UPDATE k v IFOWNER old` | **no** |
@@ -37,3 +37,8 @@ Reading found no gap. Drafts, merges, `status` and running voters all use `SetDe
 
 None is a lost write, or a wrong answer to a client. Two are wrong reports to an operator: `site lose` may say that a witness has restarted, and `top` counts a sweep as the user `default`.
 The hash slots that "start empty" after a move had lost their sessions with all of the target's disks.
+
+## What came of it
+
+Zones are now counted over all the data groups (`TestAGroupInOneZoneIsRefusedWhereOthersHaveSeveral`), and a will has what its writes reserve (`TestAWillHasWhatItsWritesReserve`). Nobody else has read those two mends.
+A fence or take-over is still overtaken after a hang-up. The manual states that exception, and it is in the known issues.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/store/witness"
@@ -38,24 +39,36 @@ func JudgePods(groups []*Group, zones int) (isSure bool, err error) {
 // CheckPlaced returns a permanent error if some group's pods may have a majority in one zone of several, and are not pinned
 // there. No command forms such a group, migrates it, or gives it hash slots or a backup. Only `recover` and the commands
 // that replace its pods go on, so that a fleet which has such pods already can be mended.
-func (c *Client) CheckPlaced(groups ...*Group) error {
+func (c *Client) CheckPlaced(groups ...*Group) error { return c.CheckPlacedAmong(nil, groups...) }
+
+// CheckPlacedAmong also takes the zones of other groups into account. One group cannot tell whether its only zone is the cluster's.
+func (c *Client) CheckPlacedAmong(others []*Group, groups ...*Group) error {
 	if !c.Config.HasUnpinnedPods() || c.Config.Crossing().Exists() || len(c.Config.Sites) > 0 && len(c.Config.SecondHomes) > 0 {
 		return nil // in the last case a site is lost, and its stand-ins go wherever they can
 	}
-	for _, g := range groups {
-		zones := map[string]bool{}
-		c.Locate(g.Slots)
-		for _, p := range g.Slots {
+	zones := map[string]bool{}
+	for _, g := range slices.Concat(others, groups) {
+		for _, p := range c.located(g).Slots {
 			zones[p.Zone] = true
 		}
-		delete(zones, "")
-		if _, err := JudgePods([]*Group{g}, len(zones)); err != nil {
+	}
+	delete(zones, "")
+	for _, g := range groups {
+		if _, err := JudgePods([]*Group{c.located(g)}, len(zones)); err != nil {
 			return Permanent(fmt.Errorf("the pods of %s may have a majority in one zone of several, whose loss would lose saved writes. "+
 				"Use manifests that were made without `--zones prefer`, and delete the pod and claim of each voter that stays Pending, one at a time. "+
 				"In one zone add `--only-zone NAME`, and in two set pod_zones, as docs/operate/kubernetes.md says", witness.GroupName(g.Number)))
 		}
 	}
 	return nil
+}
+
+// located returns a copy, since several goroutines may be reading the group.
+func (c *Client) located(g *Group) *Group {
+	copied := *g
+	copied.Slots = slices.Clone(g.Slots)
+	c.Locate(copied.Slots)
+	return &copied
 }
 
 // Locate takes from fleet.toml the machine and the zone of each process that has not told its own.

@@ -35,3 +35,23 @@ func TestUnpinnedPodsPassPlacementOnlyWithProof(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupInOneZoneIsRefusedWhereOthersHaveSeveral(t *testing.T) {
+	f := testFleet(t, 2)
+	f.Voters = slices.Repeat([][]string{slices.Repeat([]string{"g0-s0-0.g0.core.svc:7000"}, fleet.Slots)}, 2)
+	in := func(number int, zones string) *admin.Group {
+		answers := admintest.Healthy()
+		for slot, zone := range zones {
+			answers[slot].Status.Machine, answers[slot].Status.Zone = fmt.Sprint("node", slot), string(zone)
+		}
+		return admin.GroupFromAnswers(number, admintest.Homes, answers)
+	}
+	c, crowded := admin.NewClient(f), in(1, "aaaaa")
+	for zones, isSafe := range map[string]bool{"aaaaa": true, "aabbc": false} {
+		other := in(0, zones)
+		together, among := c.CheckPlaced(other, crowded), c.CheckPlacedAmong([]*admin.Group{other}, crowded)
+		if (together == nil) != isSafe || (among == nil) != isSafe {
+			t.Errorf("beside a group in %s, it got %v and %v", zones, together, among)
+		}
+	}
+}

@@ -114,7 +114,7 @@ func Found(ctx context.Context, c *admin.Client, all []*admin.Group, g *admin.Gr
 	if retired {
 		again = &step
 	}
-	return formOne(ctx, c, g, again, func(o *orders.Order) {
+	return formOne(ctx, c, all, g, again, func(o *orders.Order) {
 		o.Grant, o.RetiredAt = orders.NewGrant(c.Config.Name, c.Config.FirstGroups, g.Number, step.Found, key), &step.RetiredAt
 		o.Lossless, o.Level = true, admin.FoundingLevel(all, g, true)
 		o.DatedIDs, o.Horizon = rescue.FleetDatesIDs(all, true), firstHorizon(c, all)
@@ -148,8 +148,8 @@ func sortByFormed(c *admin.Client, groups []*admin.Group) (found []int, candidat
 }
 
 // formOne takes a step only for a group that may have been retired.
-func formOne(ctx context.Context, c *admin.Client, g *admin.Group, step *moves.Step, complete func(*orders.Order)) error {
-	if err := c.CheckPlaced(g); err != nil {
+func formOne(ctx context.Context, c *admin.Client, all []*admin.Group, g *admin.Group, step *moves.Step, complete func(*orders.Order)) error {
+	if err := c.CheckPlacedAmong(all, g); err != nil {
 		return err
 	}
 	retired := step != nil
@@ -212,7 +212,7 @@ func FormNewWitnesses(ctx context.Context, c *admin.Client, witnesses []*admin.G
 	groups := c.LookAtAll(ctx)
 	fleetIsNew := !slices.ContainsFunc(groups, func(g *admin.Group) bool { return formed[g.Number] || g.Era != 0 || g.HasServed() })
 	return false, admin.ForEach(candidates, func(w *admin.Group) error {
-		return forbidden(formOne(ctx, c, w, nil, func(o *orders.Order) { o.Level = admin.WitnessFoundingLevel(groups, w, fleetIsNew) }))
+		return forbidden(formOne(ctx, c, slices.Concat(groups, witnesses), w, nil, func(o *orders.Order) { o.Level = admin.WitnessFoundingLevel(groups, w, fleetIsNew) }))
 	})
 }
 

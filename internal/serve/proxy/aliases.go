@@ -38,12 +38,17 @@ type reserving struct {
 
 func isReserve(word []byte) bool { return is(word, "RESERVE") }
 
+// reserves reports whether a write may be asking the proxy to reserve something.
+func (cmd *command) reserves(words [][]byte) bool {
+	return cmd.isSession() && slices.ContainsFunc(words[2:], isReserve)
+}
+
 // inSteps returns the sender of a command that takes several steps, and adds their hash slots to its request. Otherwise it returns nil.
 func (c *conn) inSteps(r *request, words [][]byte) sender {
 	if r.command.Name == "SESSION.LOOKUP" {
 		return lookUpIn(c.server.cfg.Databases[c.database])
 	}
-	if !r.writes || !r.command.isSession() || !slices.ContainsFunc(words[2:], isReserve) {
+	if !r.writes || !r.command.reserves(words) {
 		return nil
 	}
 	v := &reserving{server: c.server}

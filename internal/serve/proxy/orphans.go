@@ -157,6 +157,11 @@ func (c *conn) makeWill() *will {
 		w.hashSlots[hashSlot] = true
 	}
 	for cmd, words := range c.server.writesIn(u.framer, append([]piece{{bytes: c.input.buf[u.from:]}}, ahead...)) {
+		if v := (reserving{server: c.server}); cmd.local == nil && cmd.Takes(len(words)) && cmd.reserves(words) && v.parse(cmd, words) {
+			for _, route := range v.routes {
+				w.hashSlots[keyspace.HashSlot(route)] = true
+			}
+		}
 		for i, word := range words {
 			if cmd.Name == "LOOKUP.RESERVE" && i == 1 { // an alias, which has no prefix
 				w.hashSlots[keyspace.HashSlot(word)] = true

@@ -72,3 +72,12 @@ func TestTwoProgramsThatHaveHungUpDoNotWaitForEachOther(t *testing.T) {
 		s.expectCalls("once SET c second")
 	})
 }
+
+func TestAWillHasWhatItsWritesReserve(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		s.sendBeyondTheWindow("INCR a", "SESSION.CREATE", "SESSION.CREATE k smf v LOOKUP n x RESERVE")
+		s.connect().send("GET x")
+		s.connect().send("GET b")
+		s.expectCalls("once INCR a", "GET b")
+	})
+}
