@@ -38,6 +38,17 @@ This is bed3cb8d, on a third machine, with `carrier --sessions 50000 --duration 
 
 The machine is full, so a third of a stolen core decides between tens of milliseconds and failed calls. With nine million sessions, [two runs at about 630,000 a second](../what-every-copy-pays.md) built queues of seconds.
 
+**At full size it collapses.** These are single runs of 18a1e449 on a fourth machine, in this order. Every key was read back, and no answer was wrong.
+
+| | thousands a second | write p50 | failed | servers + client, µs | cores stolen |
+|---|--:|--:|--:|---|--:|
+| 400,000 sessions, for 10 s | 836 | 922 | 34,899 | 21 + 10 | 0.5 |
+| nine million in eight groups, for 40 s | 684 | 1,794 | 5.6M | 24 + 12 | 0.9 |
+| nine million in six groups, for 40 s | 614 | 3,555 | 7.1M | 22 + 13 | 3.3 |
+
+That is worse than [the one run of twelve groups](the-redesigns-beside-edbca18c.md), which answered 836,000 a second for 30 s. We do not know whether the machine, the larger groups or the new rules for overload are the cause.
+Eight groups were chosen with small stores, so twelve must be tried again at full size. The eight changed leaders 64 times, as the clients count.
+
 ## The next bottlenecks
 
 1. [A busy leader never leaves a slow machine](the-carrier-on-separate-machines.md), and one overloaded group fails creates in all.
