@@ -270,8 +270,9 @@ func loseWritesUnderReaders() {
 		ping := func() any { return idle.exchange(patience, []string{"PING"})[0] }
 		expect(p(70, 85), ping() == "PONG", "a connection was closed before any loss")
 		countFault("lose writes under readers")
+		group, _ := ownerOf("GET", "a:"+commands[0][1]) // after the moves, another may have none of the counters, and so nothing to lose
 		beginLoss(nil)
-		lossyFaults[0].run(w.victims(0, true), func(...int) {})
+		lossyFaults[0].run(w.victims(group, true), func(...int) {})
 		expect(p(85), await(patience, func() bool { return ping() == unheard }), "an idle connection is still open after a rollback")
 	}}
 	for i := range readersOfEach * len(commands) {
