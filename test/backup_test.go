@@ -322,7 +322,11 @@ func TestABackupOutlastsFaultsAndDisturbsNoClient(t *testing.T) {
 		sender := func(group int) *rig.Process { return s.voters[group][s.Config.Preference(group)[fleet.Slots-1]] }
 		frozen := sender(1)
 		frozen.Pause()
-		s.restart(sender(0), s.Leader(s.voters[0]...))
+		second := s.Leader(s.voters[0]...)
+		if second == sender(0) { // an election has made them one
+			second = s.voters[0][s.Config.Preference(0)[0]]
+		}
+		s.restart(sender(0), second)
 		backup.await("Backed up")
 		must(t, backup.Wait())
 		frozen.Resume()
