@@ -40,5 +40,10 @@ The hash slots that "start empty" after a move had lost their sessions with all 
 
 ## What came of it
 
-Zones are now counted over all the data groups (`TestAGroupInOneZoneIsRefusedWhereOthersHaveSeveral`), and a will has what its writes reserve (`TestAWillHasWhatItsWritesReserve`). Nobody else has read those two mends.
+Zones are now counted over all the data groups (`TestAGroupInOneZoneIsRefusedWhereOthersHaveSeveral`), and a will has what its writes reserve (`TestAWillHasWhatItsWritesReserve`).
+A model that wrote neither mend read both, and ran nothing. It found no fault that they add, and two paths that they miss:
+
+- **`CheckPlaced` still counts fewer zones than `status`.** It leaves out the zones that `fleet.toml` lists, and the witnesses' unless it is forming one. So if every data pod is in one zone and the witnesses are in others, `placement` fails, but `form`, `move`, `resize`, `migrate` and `restore` pass this check. One data group is enough for that.
+- **A will parses a `SESSION.ATOMIC` without its database's prefix.** If its keys share a hash slot only once they have the prefix, as `k` and `{p:k}x` do under `p:`, then `parse` gives up, and the will can lack what the command reserves.
+
 A fence or take-over is still overtaken after a hang-up. The manual states that exception, and it is in the known issues.
