@@ -12,7 +12,7 @@ It said so too of three in one zone of three, even where the pods knew their zon
 - `--only-zone NAME` pins every voter to one zone, and `--only-zone none` to nodes with no label. Such a fleet cannot drift into a second zone, and `status` makes no claim of it.
 - `status` fails any other group unless its pods' zones show that it is safe. With a pod down, or a stand-in, it gives no verdict.
 - No command forms such a group, migrates it, or gives it hash slots or a backup (`admin.CheckPlaced`). At first only `form` refused, through a check that its callers passed in, so `resize`, `migrate`, `move` and `restore` still put sessions there.
-  The check is now in the one function that forms a group or a witness, and in each of those plans, so they refuse before they change anything. `recover` does not refuse, since it ends an outage and places nothing.
+  The check is now in the one function that forms a group or a witness, and in each of those plans, so they refuse before they change anything. `recover` does not refuse, since it ends an outage and places nothing. [Its count of zones was mended later](commands-counted-fewer-zones-than-status.md).
 
 | option | why not |
 |---|---|

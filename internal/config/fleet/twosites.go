@@ -110,6 +110,12 @@ func (o Options) Crossing() Crossing {
 // Crossing is how the fleet should be laid out, if its data groups are in two zones. It may not be so yet.
 func (c *Config) Crossing() Crossing { return c.crossingWith(nil) }
 
+// IsCrossed reports whether the fleet has a crossing, and no host in a third zone, over which a rebalance would spread its groups.
+func (c *Config) IsCrossed() bool {
+	x := c.Crossing()
+	return x.Exists() && !slices.ContainsFunc(c.Destinations(), func(h Host) bool { return c.MayRun(h.Name, 0) && h.Zone != "" && !x.Has(h.Zone) })
+}
+
 // crossingWith is that of a fleet whose data voters are to be spread over some hosts.
 // The first zone is the one that has more of those already, so a move towards the crossing never changes it.
 func (c *Config) crossingWith(hosts []Host) Crossing {

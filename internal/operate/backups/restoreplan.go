@@ -83,7 +83,7 @@ func operatorsOf(f *fleet.Config) []ed25519.PublicKey {
 // gather looks at the fleet, and returns the map by which a restore would fill it.
 func gather(ctx context.Context, c *admin.Client, patience time.Duration) (e rescue.Evidence, owners keyspace.Map, err error) {
 	e.Fleet = c.LookTwice(ctx)
-	if err := cmp.Or(admin.CheckNotOutdated(e.Fleet), admin.CheckNotAhead(e.Fleet), c.CheckPlaced(e.Fleet...)); err != nil {
+	if err := cmp.Or(admin.CheckNotOutdated(e.Fleet), admin.CheckNotAhead(e.Fleet), c.CheckPlaced(ctx, e.Fleet)); err != nil {
 		return e, owners, err
 	}
 	for again, began := true, time.Now(); again; {

@@ -13,39 +13,27 @@ import (
 // placement judges where the voters run now, whatever fleet.toml says. It gives no verdict on a fleet with fewer
 // than three hosts, and passes none with only one zone. One of two zones has a majority, so such a fleet must be crossed.
 func (in *inspection) placement() (Result, []admin.Problem) {
-	hosts, zones := map[string]bool{}, map[string]bool{}
-	for zone, machines := range in.Config.Zones {
-		zones[zone] = true
+	hosts, zones := map[string]bool{}, in.ZonesOf(in.everyGroup())
+	for _, machines := range in.Config.Zones {
 		for _, machine := range machines {
 			hosts[machine] = true
 		}
 	}
 	for _, g := range in.everyGroup() {
 		for _, p := range g.Slots {
-			hosts[p.Machine], zones[p.Zone] = true, true
+			hosts[p.Machine] = true
 		}
 	}
-	delete(zones, "")
-	if len(hosts) < fleet.FewestDomains && len(zones) < 2 {
+	isCrossed := in.Config.IsCrossed()
+	if len(hosts) < fleet.FewestDomains && len(zones) < 2 || isCrossed && in.Config.CheckNoneLost() != nil {
 		return Unknown, nil
 	}
 	var problems []admin.Problem
-	x, isSure := in.Config.Crossing(), true
-	isCrossed := x.Exists() && !slices.ContainsFunc(in.Config.Destinations(), func(h fleet.Host) bool {
-		return in.Config.MayRun(h.Name, 0) && h.Zone != "" && !x.Has(h.Zone) // so a rebalance would spread the groups over three
-	})
-	if isCrossed && in.Config.CheckNoneLost() != nil {
-		return Unknown, nil
+	isSure, err := in.JudgePods(in.everyGroup())
+	if err != nil {
+		problems = []admin.Problem{{Group: admin.WholeFleet, Health: admin.Degraded, What: err.Error()}}
 	} else if isCrossed {
-		problems = in.crossing(x)
-	} else if in.Config.HasUnpinnedPods() && len(in.Config.SecondHomes) > 0 { // a stand-in goes wherever it can, and its site is lost
-		isSure = false
-	} else if in.Config.HasUnpinnedPods() {
-		var err error
-		isSure, err = admin.JudgePods(in.everyGroup(), len(zones))
-		if err != nil {
-			problems = []admin.Problem{{Group: admin.WholeFleet, Health: admin.Degraded, What: err.Error()}}
-		}
+		problems = in.crossing(in.Config.Crossing())
 	}
 	knowsZones := !in.Config.IsScheduled() && !in.Config.HasUnpinnedPods()
 	for _, g := range in.everyGroup() {

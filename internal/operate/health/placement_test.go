@@ -19,6 +19,7 @@ func TestUnpinnedPodsPassPlacementOnlyWithProof(t *testing.T) {
 		"-----": Failed, "++++-": Failed, "----x": Failed, "aabb-": Failed, "aaa--": Failed, "aaabb": Failed, "aaabc": Failed,
 	} {
 		f := testFleet(t, 1)
+		f.WitnessVoters = nil
 		f.Voters = [][]string{slices.Repeat([]string{"g0-s0-0.g0.core.svc:7000"}, fleet.Slots)}
 		answers := admintest.Healthy()
 		for slot, pod := range pods {
@@ -30,28 +31,8 @@ func TestUnpinnedPodsPassPlacementOnlyWithProof(t *testing.T) {
 			g.Slots[slot].Condition, g.Slots[slot].Status = admin.Down, nil
 		}
 		result, problems := (&inspection{Client: c, Report: &Report{Groups: []*admin.Group{g}}}).placement()
-		if fails := want == Failed; result != want || strings.Contains(fmt.Sprint(problems), "pod_zones") != fails || (c.CheckPlaced(g) != nil) != fails {
+		if fails := want == Failed; result != want || strings.Contains(fmt.Sprint(problems), "pod_zones") != fails || (c.CheckPlaced(t.Context(), []*admin.Group{g}) != nil) != fails {
 			t.Errorf("pods %s gave %v and %v, want %v", pods, result, problems, want)
-		}
-	}
-}
-
-func TestAGroupInOneZoneIsRefusedWhereOthersHaveSeveral(t *testing.T) {
-	f := testFleet(t, 2)
-	f.Voters = slices.Repeat([][]string{slices.Repeat([]string{"g0-s0-0.g0.core.svc:7000"}, fleet.Slots)}, 2)
-	in := func(number int, zones string) *admin.Group {
-		answers := admintest.Healthy()
-		for slot, zone := range zones {
-			answers[slot].Status.Machine, answers[slot].Status.Zone = fmt.Sprint("node", slot), string(zone)
-		}
-		return admin.GroupFromAnswers(number, admintest.Homes, answers)
-	}
-	c, crowded := admin.NewClient(f), in(1, "aaaaa")
-	for zones, isSafe := range map[string]bool{"aaaaa": true, "aabbc": false} {
-		other := in(0, zones)
-		together, among := c.CheckPlaced(other, crowded), c.CheckPlacedAmong([]*admin.Group{other}, crowded)
-		if (together == nil) != isSafe || (among == nil) != isSafe {
-			t.Errorf("beside a group in %s, it got %v and %v", zones, together, among)
 		}
 	}
 }

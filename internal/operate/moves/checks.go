@@ -38,7 +38,7 @@ func CheckMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool)
 // many bytes they will move. With toBeStarted, a target that owns nothing need not be running.
 func checkMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool) (bytes int64, err error) {
 	groups := c.LookAtAll(ctx)
-	if err := cmp.Or(admin.CheckUpgraded(groups, admin.HighestLevel(groups)), c.CheckPlaced(groups...)); err != nil {
+	if err := cmp.Or(admin.CheckUpgraded(groups, admin.HighestLevel(groups)), c.CheckPlaced(ctx, groups)); err != nil {
 		return 0, err
 	}
 	incoming := map[int]int64{}

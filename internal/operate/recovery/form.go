@@ -149,7 +149,7 @@ func sortByFormed(c *admin.Client, groups []*admin.Group) (found []int, candidat
 
 // formOne takes a step only for a group that may have been retired.
 func formOne(ctx context.Context, c *admin.Client, all []*admin.Group, g *admin.Group, step *moves.Step, complete func(*orders.Order)) error {
-	if err := c.CheckPlacedAmong(all, g); err != nil {
+	if err := c.CheckPlaced(ctx, append(slices.Clip(all), g)); err != nil {
 		return err
 	}
 	retired := step != nil

@@ -48,7 +48,7 @@ func (m *Migration) Run(ctx context.Context) error {
 		return errors.New(`fleet.toml has roll_call = "manual"`)
 	}
 	groups := m.LookAtAll(ctx)
-	if err := cmp.Or(admin.CheckNotOutdated(groups), m.CheckPlaced(groups...)); err != nil {
+	if err := cmp.Or(admin.CheckNotOutdated(groups), m.CheckPlaced(ctx, groups)); err != nil {
 		return err
 	}
 	// Witnesses come first, so that each founding makes its records, and no group serves without them.
@@ -133,7 +133,7 @@ func (m *Migration) plan(ctx context.Context) (restarts []restart, err error) {
 	groups, owners := m.look(ctx), m.newOwners()
 	if err := admin.CheckNotOutdated(groups); err != nil {
 		return nil, admin.Permanent(err)
-	} else if err := m.CheckPlaced(groups...); err != nil {
+	} else if err := m.CheckPlaced(ctx, groups); err != nil {
 		return nil, err
 	}
 	owners.finished, err = finishedMoves(m.Config)

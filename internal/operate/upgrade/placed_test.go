@@ -1,8 +1,10 @@
 package upgrade_test
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +12,9 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/admintest"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/backups"
+	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/upgrade"
@@ -45,4 +49,41 @@ func TestNoCommandPutsSessionsOnLoosePods(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestCommandsRefuseThePodsThatStatusFails(t *testing.T) {
+	for _, c := range []struct {
+		first, second, witnesses, listed string // each letter is a zone
+		isSafe                           bool
+	}{
+		{"aaaaa", "aaaaa", "aaaaaa", "a", true},
+		{"aabbc", "abbcc", "aabbcc", "", true},
+		{"aabbc", "aaaaa", "aabbcc", "", false},
+		{"aaaaa", "aaaaa", "bbccdd", "", false},
+		{"aaaaa", "aaaaa", "bbbbbb", "", false},
+		{"aaaaa", "aaaaa", "aaaaaa", "ab", false},
+		{"aabbc", "aabbc", "aaabbc", "", false},
+	} {
+		admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
+			ctx := f.T.Context()
+			f.Config.Voters[0][0] = "g0-s0-0.g0.core.svc:7000"
+			f.Config.ClientTLS, f.Config.ClientPassword, f.Config.Zones = "off", "off", map[string][]string{}
+			for _, zone := range c.listed {
+				f.Config.Zones[string(zone)] = []string{"spare-" + string(zone)}
+			}
+			f.Edit = func(s *adminapi.Status) bool {
+				zones := cmp.Or(map[int]string{0: c.first, 1: c.second}[s.Group], c.witnesses)
+				s.Machine, s.Zone = fmt.Sprint("node", s.Self.Slot), string(zones[s.Self.Slot])
+				return true
+			}
+			report, err := health.Inspect(ctx, m.Client)
+			require.NoError(t, err)
+			passes := !slices.ContainsFunc(report.Checks, func(k health.Check) bool { return k.Name == "placement" && k.Result == health.Failed })
+			for _, seen := range [][]*admin.Group{m.LookAtAll(ctx), m.Look(ctx, 0)} {
+				if err := m.CheckPlaced(ctx, seen); passes != c.isSafe || (err == nil) != c.isSafe {
+					t.Errorf("with %+v, status passes: %v, and a command gets %v", c, passes, err)
+				}
+			}
+		})
+	}
 }
