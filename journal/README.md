@@ -61,6 +61,7 @@ and for [each series of runs](runs).
 - [excuses](excuses.md): What the referee and the audit excuse
 - [model](model.md): The model: what Spin can show, and what it took
 - [pinning](pinning.md): Pinning formats and behaviour
+- [proofs-of-the-limits](proofs-of-the-limits.md): Why the limits cannot be removed
 - [real-sync](real-sync.md): Tying an acknowledgement to the real sync
 - [shipped](shipped.md): Running the image and the unit
 - [simulator](simulator.md): The simulator: what it is made of, what it found, and what it does not find

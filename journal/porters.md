@@ -64,7 +64,7 @@ The carrier fills the machine while its loops are little over half busy, so a po
 In `peak` those two waits are 5.1 and 4.1 ms, so about 4,600 calls are in flight. That is near what one user may have, and the leader sheds. In `four` each call is two packets, which threads cannot make cheaper.
 
 ## In an overload
-These are single runs too. The storm is [the evidence's](../docs/evidence/README.md#a-signalling-storm), for 6 s.
+These are single runs too. The storm is [the evidence's](runs/summary-before-release-7.md#a-signalling-storm), for 6 s.
 
 | | answers a second | emergency write p99 in the first second, ms | in the others |
 |---|--:|--:|---|

@@ -70,7 +70,7 @@ Kamailio's `usrloc` and `dialog` [do not work](../docs/start/kamailio.md#usrloc-
 
 ## An audit
 
-Someone who wrote none of it [attacked it from outside](../docs/evidence/audit.md#the-proxy), on a 32-vCPU Xeon that other work kept overloaded.
+Someone who wrote none of it [attacked it from outside](../docs/evidence/audit.md#how-it-attacks), on a 32-vCPU Xeon that other work kept overloaded.
 
 - **A frozen proxy applied writes twice.** The Go client takes back a repeat by resetting its connection, which a frozen process cannot do. If the network held the repeat up, the kernel delivered it
   54 s later, when a window of 30 s had forgotten its ID: 16 of 16 pushes were doubled. Random freezes are unlikely to meet this, so the audit stages it. Its first two stagings missed it; they did not confirm

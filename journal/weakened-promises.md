@@ -9,7 +9,7 @@ Each promise that was weakened to excuse a loss or a wrong answer is to be resto
 Each of these is tested by its stronger wording.
 
 1. **Who can lose a write (27).** docs/operate/runbook.md says that only `recover --confirm` and `restore --confirm` can. docs/operate/sites.md says that `site lose` can lose writes unnoticed, and docs/operate/upgrade.md rests `migrate` on the operator's word. Neither page describes a plan to confirm.
-2. **Promise 3.** The brief and README.md say that a clone never reports ready. docs/limits.md says that a copy of a silent voter "takes its slot and reports ready".
+2. **Promise 3.** The requirements and README.md say that a clone never reports ready. docs/limits.md says that a copy of a silent voter "takes its slot and reports ready".
 3. **Promise 4.** README.md states it with no condition. docs/evidence/promises.md says that it "was broken", and docs/known-issues.md has restarts on a voter's own disk that wait for an operator.
 4. **Two owners (102).** docs/evidence/promises.md says that only a rollback of witnesses, or a live one named as dead, can cause that, and docs/operate/resize.md that one of two racing resizes simply fails. docs/known-issues.md suspects overlapping resizes too, and says to run one at a time.
 5. **New IDs after a lossy `recover` (114).** docs/reference/commands.md gives `TOOLATE` to any made up to 5 s after it. CHANGELOG.md and docs/internals/exactly-once.md say so only of a `recover` that lacks a record.

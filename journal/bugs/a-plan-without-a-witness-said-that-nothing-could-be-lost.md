@@ -1,6 +1,6 @@
 # A plan without a witness said that nothing could be lost
 
-**Found by** an independent tester of this round's fixes (a model), at `d396382a`.
+**Found by** an independent tester of the latest fixes (a model), at `d396382a`.
 
 **How it showed.** The east dropped its record at the west's witness, and lost power. The west was recovered, saved a write, and was destroyed. In the east, `recover --dead w0` said "Could be lost: nothing", and a read then gave the older value.
 

@@ -61,13 +61,13 @@ Each figure is from three runs or more, of at least 60 s.
 | Redis 7.0.15† | 12,000 | 1.1 | 93 µs | 60 s: 9.3, 11.6, 12.5. At 16,000: 11.5, 16.5, 18.9. It stalls to rewrite its append-only file |
 | Redis, never rewriting that file† | 48,000 | 1.6 | 34 µs | 60 s: 6.6, 9.3, 10.0. At 64,000: 11.4, 19.2, 30.1 |
 
-![Write p99 against load, for one group](../../docs/evidence/benchmarks/first-release.svg)
+![Write p99 against load, for one group](data/first-release.svg)
 
-![Write p99 against load, for a whole machine](../../docs/evidence/benchmarks/one-machine.svg)
+![Write p99 against load, for a whole machine](data/one-machine.svg)
 
 Each point is a run, and lines join the medians. Points over a second are drawn at a second. The runs and their lengths, some of them short,
-are in [first-release.csv](../../docs/evidence/benchmarks/first-release.csv) and [one-machine.csv](../../docs/evidence/benchmarks/one-machine.csv);
-`go run -C tools/compare . plot "$PWD/docs/evidence/benchmarks/first-release.csv"` draws one again.
+are in [first-release.csv](data/first-release.csv) and [one-machine.csv](data/one-machine.csv);
+`go run -C tools/compare . plot "$PWD/journal/runs/data/first-release.csv"` draws one again.
 
 When the leader is killed at 5,000 operations a second, writes stop for this long. Data was in memory (`TMPDIR=/dev/shm`), on 14
 cores of a busy machine. The peers' clients are pointed at the new leader within about 10 ms, and do not retry.

@@ -49,7 +49,7 @@ There 40 idle groups took **7% more** CPU than at 2d2e0b2, whose frozen leader's
 | writes of 20 groups during a backup | p99 **21.9**, 13.5, 13.4 ms | 15 ms | 6c9b456 |
 | 9 million sessions of 256 bytes: backup; restore | 14 s each time; 71, 46, 38 s | | 6c9b456 |
 
-![Write p99 against load, for one group](../../docs/evidence/benchmarks/one-group.svg)
+![Write p99 against load, for one group](data/one-group.svg)
 
 Each point is a run, and the lines join the medians. Points over a second are drawn at a second. Most of Muster's are [short runs](one-machine.md#the-peak-of-one-group). etcd's at 14,000 and 22,000 are
 [from an earlier day](earlier-benchmarks.md), as are all the figures that this page has replaced.

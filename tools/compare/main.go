@@ -2,7 +2,7 @@
 // docs/evidence/benchmarks.md. Each group has five members, and a write waits for three disks.
 //
 // All get an easier job than Muster does: every write is a plain overwrite, with no fence to check and no ID to
-// remember, and there are no aliases or expiry events. docs/evidence/method.md says what each promises less.
+// remember, and there are no aliases or expiry events. That page says what each promises less.
 package main
 
 import (

@@ -1,0 +1,125 @@
+# Why the limits cannot be removed
+<!-- topic: finding what is wrong -->
+
+Each of [the limits](../docs/limits.md) was once an open bug. It became a limit only with a test and a proof: two runs that look the same to whoever must decide, and that need different decisions. These are the proofs.
+
+## Witnesses that go back too
+
+In one run every disk is put back to an earlier instant. In the other the power failed at that instant, or the three had shut down. All processes find the same bytes, and promise 4 requires a restart in the second run. The two seconds are timeouts: shorter ones would narrow that gap, but not close it. Such a client sends the same bytes in both, and any word from the later witnesses can be cut off.
+Test: `TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut`.
+
+## A dark host or zone
+
+Part the voters into X, Y and Z: two hosts, one and two, or else the three zones. The witness must serve while Z is down, and must lose nothing if X is restored. In one run X and Y give a receipt while Z is down. Then the power fails, X and the groups' disks are restored to the instant at which Z went down, and Y stays dark. In the other the power fails at that instant, and Y stays dark. X and Z find the same bytes in both, and must not restart in the first.
+Tests: `TestAWitnessWaitsForDarkSlotsThatAloneShowARollback` and `TestOneHonestDiskOfAWitnessShowsARollback`.
+
+## Voters that all take new names at once
+
+Take one run for each set of addresses that the others could have moved to. A process has the same files in all, and nothing answers at any address in those. Test: `TestAGroupAndItsWitnessThatAllMoveAtOnceMeetOnlyByTheFile`.
+
+## A crash of three shared hosts
+
+Two hosts are cut off, or down. In one run the other three save a write, and are put back to a moment before it. In the other they crash at that moment. All processes see the same, and promise 5 forbids a restart in the first run.
+Test: `TestAQuickSwapOfThreeSharedHostsLatches`.
+
+## A log's last second, after a power cut
+
+In one run the disks lose all that followed their last synced [stamp](../docs/internals/storage.md). In the other the power failed just after that stamp, or tore it. The bytes are the same, and promise 4 requires a restart in the second run. A stamp that is synced before every receipt would only move this: the disks could lose it along with the record.
+Test: `TestALogThatLosesWhatFollowedItsSyncedStampPassesForSound`.
+
+## A copy of a silent voter
+
+In one run the voter's machine is frozen or cut off, and a copy of its disk starts elsewhere. In the other its machine loses power at that instant, and its own volume starts there.
+Every running process sees the same disk and the same silence, and promise 4 requires a seat in the second run. Test: `TestACopyOfASilentVoterBecomesReady`.
+A process that alone is paused could be told by its open port. It is [treated the same by choice](bugs/a-copy-displaces-a-paused-voter.md), or a hung voter would keep its slot.
+
+## Undated IDs
+
+In one run the ID was applied and then lost. In the other it was never sent. The group has the same state in both, and receives the same bytes. In the second it must apply the write.
+Test: `TestAProgramsOwnUndatedIDCountsAsNewAfterALossyRecover`.
+
+## A failure that a loss voids
+
+The surviving log ends with the first attempt. In one run that entry committed, and its client was answered. In the other it was overwritten, and the repeat failed. All later entries are lost in both, so the founder sees the same, and must keep the saved write of the first run.
+Test: `TestALossyRecoverVoidsTheFailureOfARepeat`.
+
+## A witness wrongly named as dead
+
+In one run the witness is destroyed with three of the group's voters. In the other they are all cut off. The command and all that it can reach see the same in both, and must restart the group in the first.
+Test: `TestAWitnessThatIsWronglyNamedAsDeadLetsTwoErasAnswer`.
+
+## Two zones
+
+In one run the other zone is destroyed. In the other it is only cut off, and this zone is destroyed a moment later. Until then this zone sees the same in both. So if it went on by itself in the first, the second would lose a saved write with just one zone.
+Nor can a command tell those runs apart, so whatever lets each zone go on in the first lets both go on across a cut.
+Test: `TestTheLargerOfTwoZonesSavesNoWriteThatTheSmallerHasNotHeardOf`.
+
+## Disks that turn up after their loss was confirmed
+
+In one run a client has been told that a lost session does not exist, and has acted on that. In the other nobody asked. A read leaves no trace, so the disks and records are the same in both, and promise 2 forbids the session's return in the first. Its aliases may also have gone to other sessions.
+Test: `TestAGroupThatWasNamedAsDeadYieldsTheHashSlotsThatAnotherHasServed`.
+
+## A trial's last leader
+
+Two histories began from the same disks, and five disks of one meet the last leader of the other. Only the operator knows which is the trial. If the five are the copies, a restart loses what that leader has saved.
+Test: `TestTheLastLeaderOfALaterTrialLatchesAnHonestRestart`.
+
+## A fleet of which nothing is left
+
+Such a fleet has the same bytes as a new one. Test: `TestAFleetOfWhichNothingIsLeftIsFormedAsNew`.
+
+## A dead voter's clock
+
+In one run all five clocks are fast, a voter dies, and two followers' are corrected. In the other all five are right, a voter dies, and two followers' go slow. The leader sees the same in both, and in the second it must not stop the timers, since [two wrong clocks change nothing](../docs/internals/exactly-once.md#the-groups-date).
+Test: `TestAVoterThatDiesAmongFastClocksStillCountsAsFast`.
+
+## Clocks that were ahead for minutes
+
+In one run the clocks leap ahead wrongly, and in the other slow ones are corrected. The group sees the same in both, so it accepts the IDs, and in bounded memory it must forget them. When that date comes, a repeat and a new ID look the same.
+Test: `TestABirthThatIsForgottenBeforeClocksAreCorrectedRefusesNewIDs`.
+
+## A fast clock that no record remembers
+
+In one run voters with fast clocks saved a write, and every trace of it is gone. In the other it never did. The recovery sees the same in both.
+Test: `TestARecoverWithNoRecordLeavesOutTheIDsThatAFastLeaderAccepted`.
+
+## A listing across a restore that nothing remembers
+
+Take one run for each tag that the forgotten restore could have had. The new restore sees the same in all, so whichever tag it picks is the old one in one of them. A longer tag would not fit the 63 bits in which clients keep the proxy's cursor.
+Witnesses that were rolled back look like current ones. They keep one number, from which a founder steps by at most 2,047, so that with current ones no tag comes again in 4,094 restores.
+Tests: `TestARestoreThatNothingRemembersCanShareItsTag` and `TestWitnessesThatWentBackPastARestoreRarelyGiveItsTag`.
+
+The tag has 23 bits. The chance that it fits is one in 2,047 if the witnesses were rolled back to a still earlier restore. Until an upgrade to feature level 7 is finished, it is one in 4,094 where both have forgotten, and certain after such a rollback.
+
+## A new consumer after the names are lost
+
+In one run the consumer subscribed, and was lost. In the other it is new. No disk and no record has its name in either, so the group has the same state in both, and must tell it in the first. A count of subscriptions does not help, since a trial's log can have as many others.
+Test: `TestARestoreOfAnotherFormationsBackupTellsEveryNewConsumer`.
+
+## A plain scan across thousands of resizes
+
+A cursor has 53 bits, so that JavaScript can hold it, and 26 are the row. So among 2^27 + 1 maps, two give the same cursor. Test: `TestAPlainScansCursorFitsAgainOnceAllItsBitsHaveWrapped`.
+
+## A scan of groups one by one
+
+Keys move from A to B between a scan of B and a scan of A. In one run those are one client's pass over the fleet. In the other they are two unrelated scans, each of which must be answered. The bytes are the same.
+Test: `TestAScanSurvivesANewLeaderAndFailsAcrossAMove`.
+
+## Aliases after a recovery, while another group is down
+
+In one run a lost write had reserved the alias for a session of the group that is down. In the other it had not. Every group that answers is the same in both, and the right answers differ.
+Test: `TestARecoveredGroupRefusesAliasesWhileAnyOtherGroupIsDown`.
+
+## `watch` from a client with no name
+
+A connection breaks after `watch`. go-redis 8 gives up, and later sends an unrelated transaction. A nameless ioredis sends the one that needed the watch, which would lose an update.
+[Recordings of the two](bugs/a-sound-client-is-refused-its-watch.md) are the same, byte for byte, so some sound command must be refused. Test: `TestASoundClientThatGivesNoNameIsRefusedItsWatch`.
+
+## A password that is sent
+
+The client sees the same handshake from the thief as from the voter, and a voter sees the same `AUTH` from the thief as from the client. Test: `TestAStockClientGivesAnImpostorItsPasswordButNothingOfItsCertificate`.
+
+## A thief with a seat
+
+In one run a voter is rebuilt on an empty disk, is elected, and passes on a client's delete. In the other a thief does the same with no client.
+Redis clients do not sign their commands, so followers get the same bytes in both, and must apply them in the first. Test: `TestASeatedThiefDeletesASessionThatNoClientDeleted`.
