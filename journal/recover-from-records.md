@@ -46,3 +46,27 @@ Five seconds of the restore are its wait for dated IDs, during which the fleet a
 - A restore needs every witness, and five processes in each group. If the founder refused an order that its log shows as finished, three would do.
 - A witness is recovered only with five processes, though an empty one tells no more than an absent one.
 - The simulator's driver does not read logs for a restore whose records are lost. Real processes test that.
+
+## Every case of a recovery across moves
+
+Each of these needed a rule of its own. [The manual](../docs/internals/moves.md#special-cases) has the principles.
+
+| case | what happens |
+|---|---|
+| The log has a hash slot that has since left | Its sessions are set aside. The plan says "Deleted" |
+| It has left and come back | The group keeps its sessions, unless another can send later ones. The plan says "Older copy" |
+| The log lacks one that the records show | If no other log has it, it starts empty, and the plan says so. **Once a parcel is dropped, the target has the only copy** |
+| Both groups of a move have logs from before it | The move is made again, so the source's sessions are kept. The source is founded first, with the hash slot frozen, unless the target serves. The same plan or a later one fences the target, has the source ignore earlier confirmations, and founds the target without the hash slot. A target's plan waits for a latched source that has it. A target that would pass `max_store_mib` is left out until that is raised. |
+| The logs are from before several of its moves | The group with the latest copy sends it straight to the owner, in the same way. For that the plan must have read the log of every stopped group that has had it since |
+| No move can be made again: a record is lost, the owner is being retired or has frozen the hash slot, the copy's group is retired, or groups await each other's parcels | The command [salvages](../docs/operate/salvage.md) the latest copy, from a winning log or a file, and sends it to the owner's founder. The order names it, and the founding loads it before it packs any parcel. The group that has the copy is founded later |
+| The records show it frozen | It is packed and sent again, empty if need be |
+| The target loses an install that was not settled | The source still has the parcel, and sends it again |
+| The target has part of a parcel already | It unpacks only the rest |
+| A parcel reaches a group that is being restored | The group takes the hash slots, and loads their sessions from the backup |
+| A witness is silent | Nothing is frozen until it answers or is dropped. If a move already waits for it, it is dropped after about three seconds |
+| The key that signed the order has been replaced | The target refuses the parcel until `move --finish` signs it again. The source stores that signature |
+| A group has lost a record as well as its majority | It gets what the remaining records, and the logs of all such groups, leave to it. A group whose records are whole never yields, and one with a surviving record is fenced before it does. Hash slots that no group in service has start empty |
+| Such a group had announced a move | The hash slots that another group's records await are frozen for that group |
+| Two commands recover or restore such groups at once | As in Paxos, each bids a number at every witness. It then reads the records again, and stores a *pledge* of the holdings that it will give its groups. A witness refuses a pledge after a higher bid. A pledge counts as a whole set of records, so the later command yields, or asks for a new plan. Only `--forget-records` takes a pledge back |
+| Better disks show a move that a pledge lacks | The source is founded with the hash slot frozen, and the target waits for a second plan. A pledge gains any hash slot that the group's log and some record both show to have arrived |
+| Every record and log is lost | The hash slots are spread evenly over the groups in service |

@@ -4,7 +4,7 @@
 ## The problem
 
 A 5G function stores its contexts through Nudsf (3GPP TS 29.598), so no vendor's AMF or SMF could use Muster. The store had gained [what that needs](../docs/reference/search.md): puts with no read, indexed tags, lookups, timers and events.
-What remained was a stateless gateway with 26 operations. Only the OpenAPI files were at hand, and not the standard's prose. Where they are silent, [the page](../docs/start/udsf.md#where-the-files-are-silent) says what was chosen.
+What remained was a stateless gateway with 26 operations. Only the OpenAPI files were at hand, and not the standard's prose. Where they are silent, [the page](../docs/start/udsf.md#where-the-openapi-files-leave-a-choice) says what was chosen.
 
 Unless a figure is given, an option below was judged on paper, and not built.
 
