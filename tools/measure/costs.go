@@ -22,10 +22,12 @@ type costsCmd struct {
 }
 
 // A cost is what a process has used. Each time that a thread is given a processor counts as a wake-up.
-type cost struct{ cpuSeconds, wakeUps, syncs float64 }
+type cost struct{ cpuSeconds, queuedSeconds, wakeUps, syncs float64 }
 
 func (c cost) plus(o cost, times float64) cost {
-	return cost{c.cpuSeconds + times*o.cpuSeconds, c.wakeUps + times*o.wakeUps, c.syncs + times*o.syncs}
+	return cost{
+		c.cpuSeconds + times*o.cpuSeconds, c.queuedSeconds + times*o.queuedSeconds, c.wakeUps + times*o.wakeUps, c.syncs + times*o.syncs,
+	}
 }
 
 func (c cost) String() string {
@@ -67,17 +69,17 @@ func (l *lab) costOf(p *rig.Process) cost {
 	body, err := l.Get(p.Addr(), adminapi.StatusPath)
 	l.Must(err)
 	l.Must(json.Unmarshal(body, &status))
-	return scheduled(p).plus(cost{syncs: float64(status.SyncLatency.Count())}, 1)
+	return scheduled(p.Pid()).plus(cost{syncs: float64(status.SyncLatency.Count())}, 1)
 }
 
 // scheduled sums the scheduler's own account of every thread, which is finer than the 10 ms of /proc/PID/stat.
-func scheduled(p *rig.Process) (total cost) {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", p.Pid()))
+func scheduled(pid int) (total cost) {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
 	for _, path := range threads {
 		var ran, waited, slices float64
 		text, _ := os.ReadFile(path) // the thread may have ended
 		fmt.Sscan(string(text), &ran, &waited, &slices)
-		total = total.plus(cost{cpuSeconds: ran / 1e9, wakeUps: slices}, 1)
+		total = total.plus(cost{cpuSeconds: ran / 1e9, queuedSeconds: waited / 1e9, wakeUps: slices}, 1)
 	}
 	return total
 }

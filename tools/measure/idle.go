@@ -127,7 +127,7 @@ func dialFleet(ctx context.Context, config *fleet.Config) (c *client.Client, err
 func (l *lab) voterCores(d time.Duration) float64 {
 	seconds := func() (total float64) {
 		for _, p := range slices.Concat(slices.Concat(l.voters, l.Witnesses)...) {
-			total += scheduled(p).cpuSeconds
+			total += scheduled(p.Pid()).cpuSeconds
 		}
 		return total
 	}

@@ -14,10 +14,16 @@ type loadCmd struct {
 	// Timeline shows in which second a stall came. It is off because it makes the report long. Turn it on to study a fault
 	// or a poor p99. See journal/overload.md.
 	Timeline bool `help:"First print a line for each second."`
+	// Account shows what to speed up. It is off because its samples cost a little CPU. Turn it on before and after each
+	// large change. See journal/where-the-time-goes.md.
+	Account []float64 `placeholder:"RATE" help:"Offer these rates in turn, in place of --rate, and say where each phase's time went."`
 }
 
 func (c *loadCmd) Run(l *lab) error {
 	c.NewFleet, c.Keep = true, true // the whole fleet has just been made, and is about to be removed
+	if len(c.Account) > 0 {
+		return c.runAccounted(l)
+	}
 	result, err := bench.Run(l.Ctx, l.store(c.Load), c.Load, c.Plan, l.progress)
 	if err != nil || c.PreloadOnly {
 		return err
