@@ -77,6 +77,7 @@ func (p phase) print(timeline bool) {
 	line("busy with", usesOfCores(p.stacks, p.seconds()))
 	line("threads running+queued", busy.threads())
 	line("disk, a second", busy.disk())
+	line("written, MB a second", busy.writers())
 	line("p50/p99 ms", busy.waits())
 	line("checkpoints took, s", tail(p.checkpoints()))
 	line("new terms", listed(p.terms(), func(n uint64) string { return fmt.Sprint(n) }))

@@ -31,6 +31,7 @@ type voterSample struct {
 	cost
 	status        adminapi.Status // the last that it gave
 	checkpointing bool
+	written       uint64 // bytes for the disk
 }
 
 func (v *voterSample) role() string {
@@ -90,6 +91,10 @@ func (v *voterSample) read() {
 	drafts, _ := filepath.Glob(filepath.Join(v.Data, "*", "*.snapshot.new"))
 	replies, _ := filepath.Glob(filepath.Join(v.Data, "*", "*.annex.new"))
 	v.cost, v.checkpointing = scheduled(v.Pid()), len(drafts)+len(replies) > 0
+	if proc, err := procfs.NewProc(v.Pid()); err == nil {
+		io, _ := proc.IO()
+		v.written = max(v.written, io.WriteBytes)
+	}
 	var status adminapi.Status
 	if body, err := v.Fleet().Get(v.Addr(), adminapi.StatusPath); err == nil && json.Unmarshal(body, &status) == nil && !status.Stalled {
 		v.status = status

@@ -63,6 +63,15 @@ func (s span) disk() string {
 		requests(b.ReadIOs-a.ReadIOs, b.ReadTicks-a.ReadTicks), requests(b.DiscardIOs-a.DiscardIOs, b.DiscardTicks-a.DiscardTicks))
 }
 
+// writers says how many MB a second each role wrote to files. A page that is written twice before a sync counts once.
+func (s span) writers() string {
+	written := map[string]float64{}
+	s.changes(func(before, after *voterSample, _ float64) {
+		written[after.role()] += float64(after.written - before.written)
+	})
+	return listed(written, func(bytes float64) string { return fmt.Sprintf("%.0f", bytes/1e6/s.seconds()) })
+}
+
 // waits gives the p50 and p99 of a write inside its leader, and of each role's syncs.
 func (s span) waits() string {
 	waits := map[string]adminapi.Histogram{}
@@ -120,7 +129,7 @@ func (s span) checkpoints() map[string]float64 {
 		} else if !before.checkpointing {
 			began[after.Name] = at
 		} else if !after.checkpointing {
-			took[fmt.Sprintf("%v at %.0f s", after, began[after.Name])] = at - began[after.Name]
+			took[fmt.Sprintf("%s at %.0f s", after.Name, began[after.Name])] = at - began[after.Name]
 		}
 	})
 	return took
