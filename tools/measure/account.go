@@ -57,7 +57,7 @@ func (a *account) record(name string, run func() *report.Result) {
 func (p phase) print(timeline bool) {
 	fmt.Printf("%s, %.0f s\n", p.name, p.seconds())
 	line := func(name, figures string) { fmt.Printf("  %s: %s\n", name, figures) }
-	busy := p.span
+	var busy span // without the tail
 	if r := p.result; r == nil {
 		finishes := p.finishes()
 		line("groups finished, s", tail(finishes))
