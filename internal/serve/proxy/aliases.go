@@ -32,8 +32,8 @@ type reserving struct {
 	server *Server
 	writes []client.RawWrite
 	// routes are the aliases and the lookups' values, which say where each is reserved.
-	routes [][]byte
-	id     []byte
+	routes, aliases [][]byte
+	id              []byte
 }
 
 func isReserve(word []byte) bool { return is(word, "RESERVE") }
@@ -41,31 +41,6 @@ func isReserve(word []byte) bool { return is(word, "RESERVE") }
 // reserves reports whether a write may be asking the proxy to reserve something.
 func (cmd *command) reserves(words [][]byte) bool {
 	return cmd.isSession() && slices.ContainsFunc(words[2:], isReserve)
-}
-
-// inSteps returns the sender of a command that takes several steps, and adds their hash slots to its request. Otherwise it returns nil.
-func (c *conn) inSteps(r *request, words [][]byte) sender {
-	if r.command.Name == "SESSION.LOOKUP" {
-		return lookUpIn(c.server.cfg.Databases[c.database])
-	}
-	if !r.writes || !r.command.reserves(words) {
-		return nil
-	}
-	v := &reserving{server: c.server}
-	if !v.parse(r.command, words) || len(v.routes) == 0 {
-		return nil
-	}
-	hashSlots := slices.Clone(r.hashSlots)
-	for _, route := range v.routes {
-		hashSlots = append(hashSlots, keyspace.HashSlot(route))
-	}
-	slices.Sort(hashSlots)
-	hashSlots = slices.Compact(hashSlots)
-	if v.id != nil && len(hashSlots) == 1 {
-		return nil // the voter reserves these in the write itself, and so under its ID
-	}
-	r.hashSlots, r.routes = hashSlots, append(r.routes, v.routes...)
-	return v.send
 }
 
 func (v *reserving) parse(cmd *command, words [][]byte) (understood bool) {
@@ -97,11 +72,11 @@ func partsOf(words [][]byte) (parts [][][]byte, rest [][]byte) {
 	return parts, rest
 }
 
-// prefixParts puts the database's prefix before the key of each write in a SESSION.ATOMIC.
-func (c *conn) prefixParts(words [][]byte) {
+// prefixParts puts a prefix before the key of each write in a SESSION.ATOMIC.
+func prefixParts(prefix string, words [][]byte) {
 	parts, _ := partsOf(words)
 	for _, part := range parts {
-		part[1] = c.inDatabase(part[1])
+		part[1] = append([]byte(prefix), part[1]...)
 	}
 }
 
@@ -123,6 +98,7 @@ func (v *reserving) add(cmd *command, words [][]byte) (understood bool) {
 			w.Options = append(w.Options, v.server.cfg.Client.Raw().Reserved(string(words[1]), string(args[0]), string(args[1])))
 		case name == "ALIAS":
 			w.Options, v.routes = append(w.Options, client.Alias(string(args[0]))), append(v.routes, args[0])
+			v.aliases = append(v.aliases, args[0])
 		case name == "LOOKUP":
 			w.Options = append(w.Options, client.LookupTag(string(args[0]), string(args[1])))
 			if isReserve(args[2]) {
@@ -147,8 +123,11 @@ func (v *reserving) send(c *conn, ctx context.Context, cmd *command, _ [][]byte)
 	if v.id != nil && cmd.Name != "SESSION.PUT" {
 		return noOwnID, nil
 	}
+	if err := c.awaitHolders(ctx, v.aliases...); err != nil {
+		return nil, err
+	}
 	return asReply(c.sendWrite(ctx, func(ctx context.Context) ([]byte, error) {
-		fleet, w := c.server.cfg.Client.Raw(), v.writes[0]
+		fleet, w := c.server.cfg.Fleet, v.writes[0]
 		if cmd.Name == "SESSION.ATOMIC" {
 			return fleet.CommitAliased(ctx, v.writes)
 		}
@@ -160,14 +139,10 @@ func (v *reserving) send(c *conn, ctx context.Context, cmd *command, _ [][]byte)
 // lookUpIn returns the sender of a SESSION.LOOKUP. A session of another database is as good as none.
 func lookUpIn(prefix string) sender {
 	return func(c *conn, ctx context.Context, _ *command, words [][]byte) ([]byte, error) {
-		read := func() ([]byte, error) { return c.server.cfg.Client.Raw().Lookup(ctx, string(words[1])) }
-		hadOrphans := c.server.hasOrphans()
-		reply, err := c.sendRead(ctx, read)
-		if err == nil && hadOrphans { // only now is it known which of them this read had to wait for
-			hashSlot := keyspace.HashSlot(keyOf(reply))
-			c.awaitOrphansIn(ctx, hashSlot, hashSlot+1)
-			reply, err = c.sendRead(ctx, read)
+		if err := c.awaitHolders(ctx, words[1]); err != nil {
+			return nil, err
 		}
+		reply, err := c.sendRead(ctx, func() ([]byte, error) { return c.server.cfg.Fleet.Lookup(ctx, string(words[1])) })
 		if errors.Is(err, client.ErrNotFound) || err == nil && !bytes.HasPrefix(keyOf(reply), []byte(prefix)) {
 			return null, nil
 		} else if err != nil {

@@ -30,7 +30,9 @@ const (
 	beforeAuth  rules = 1 << iota // without a password
 	neverQueued                   // at once, even in a transaction
 	listing                       // once all the commands before it have ended
-	everyGroup                    // likewise, and it writes
+	runsAlone                     // likewise, and it writes. It reaches the hash slot of its first argument, unless it has one of the next two
+	everyHashSlot
+	noHashSlot
 )
 
 // sessionCommands are those of Muster's own commands that are about one hash slot, and return no key.
@@ -77,24 +79,27 @@ func commandsByName(m *metrics) map[string]*command {
 	local("LOOKUP.KEYS", -3, listing, (*conn).lookupKeys)
 
 	// owners.go
-	write := func(name string, arity int, parse fleetWrite) { local(name, arity, everyGroup, parse.alone) }
+	write := func(name string, arity int, reach rules, parse fleetWrite) {
+		local(name, arity, runsAlone|reach, nil)
+		byName[name].local = parse.alone(byName[name])
+	}
 	local("SESSION.LIST", -3, listing, (*conn).listSessions)
 	local("OWNER.FENCES", -2, listing, (*conn).ownerFences)
-	write("OWNER.FENCE", -3, (*conn).fenceOwner)
-	write("OWNER.UNFENCE", -3, (*conn).unfenceOwner)
-	write("SESSION.TAKEOVER", -3, (*conn).takeOver)
+	write("OWNER.FENCE", -3, everyHashSlot, (*conn).fenceOwner)
+	write("OWNER.UNFENCE", -3, everyHashSlot, (*conn).unfenceOwner)
+	write("SESSION.TAKEOVER", -3, everyHashSlot, (*conn).takeOver)
 
 	// pools.go
-	write("POOL.READY", 3, (*conn).takeReady)
+	write("POOL.READY", 3, 0, (*conn).takeReady)
 
 	// consumers.go
 	events, expiries := family{}, family{expiries: true}
-	write("EVENTS.SUBSCRIBE", -3, events.subscribe)
-	write("EXPIRED.SUBSCRIBE", 3, expiries.subscribe)
+	write("EVENTS.SUBSCRIBE", -3, everyHashSlot, events.subscribe)
+	write("EXPIRED.SUBSCRIBE", 3, everyHashSlot, expiries.subscribe)
 	for name, f := range map[string]family{"EVENTS": events, "EXPIRED": expiries} {
 		local(name+".READ", -3, listing, f.read)
-		write(name+".ACK", 4, f.acknowledge)
-		write(name+".UNSUBSCRIBE", 3, f.unsubscribe)
+		write(name+".ACK", 4, noHashSlot, f.acknowledge) // if it is overtaken, its page comes again, as after any hang-up
+		write(name+".UNSUBSCRIBE", 3, everyHashSlot, f.unsubscribe)
 	}
 
 	// transaction.go
@@ -118,7 +123,7 @@ func (cmd *command) writes() bool { return cmd.Name == "EXEC" || cmd.alwaysWrite
 
 // alwaysWrites leaves out EXEC, whose commands may all be reads.
 func (cmd *command) alwaysWrites() bool {
-	return cmd.local == nil && cmd.Kind.Writes() || cmd.rules&everyGroup != 0
+	return cmd.local == nil && cmd.Kind.Writes() || cmd.rules&runsAlone != 0
 }
 
 func (cmd *command) isSession() bool { return strings.HasPrefix(cmd.Name, "SESSION.") }
@@ -193,7 +198,7 @@ func (c *conn) dispatch(words [][]byte) {
 		c.refuse("ERR unknown command " + string(resp.Quote(words[0])) + ": see docs/start/proxy.md")
 	case !cmd.Takes(len(words)):
 		c.refuse("ERR wrong number of arguments for '" + strings.ToLower(cmd.Name) + "' command")
-	case !hasDatabase && (cmd.local == nil || cmd.rules&(listing|everyGroup) != 0):
+	case !hasDatabase && (cmd.local == nil || cmd.rules&(listing|runsAlone) != 0):
 		c.refuse(noSuchDatabase)
 	case c.transaction != nil && (cmd.Name == "LOOKUP.RESERVE" || cmd.Name == "SESSION.LOOKUP"):
 		c.refuse("ERR " + cmd.Name + " goes to another group than its key: send it before MULTI")
@@ -204,7 +209,7 @@ func (c *conn) dispatch(words [][]byte) {
 		if !begun {
 			c.forward(cmd, words)
 		}
-	case cmd.rules&everyGroup != 0:
+	case cmd.rules&runsAlone != 0:
 		c.reply(cmd.local(c, words[1:]))
 	case cmd.rules&listing != 0:
 		c.list(cmd, words[1:])

@@ -164,10 +164,11 @@ func (f family) read(c *conn, args [][]byte) []byte {
 	if !eachOption(args[2:], map[string]option{"BLOCK": millisecondsOption(&block)}) || block < 0 {
 		return syntaxError
 	}
+	c.awaitFleetWrites(c.stretch.ctx)
 	if c.stretch.ctx.Err() != nil { // the commands before it may not have ended
 		return c.conclude(nil, c.unlessAbandoned(client.ErrUnavailable))
 	}
-	k := c.server.consumer(f.named(c, args[1]), c.server.cfg.Databases[c.database])
+	k := c.server.consumer(f.named(c, args[1]), c.prefix())
 	if k == nil {
 		return failure("ERR this proxy is reading too many consumers")
 	}

@@ -14,7 +14,7 @@
 //
 // To follow a command, read conn.go (from the socket), order.go and sequence.go (when it may start), forward.go
 // (to the fleet, and which errors are true) and outbox.go (back to the socket). memory.go has the bounds.
-// orphans.go has what others wait for once a program has hung up.
+// orphans.go has what others wait for once a program has hung up, and reach.go where.
 // lone.go is the short way for a command that is all its connection has, and gets.go for a pipeline of GETs.
 // aliases.go, owners.go, pools.go and consumers.go have the commands whose steps the Go client takes.
 // reads.go and pipeline.go say how long a read waits.

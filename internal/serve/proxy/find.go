@@ -33,7 +33,7 @@ func (c *conn) count(args [][]byte) []byte {
 
 // search puts the database's prefix before a search's own, and before the keys in its filter. The voter checks the options.
 func (c *conn) search(name string, args [][]byte) query {
-	q := query{name: name, prefix: c.server.cfg.Databases[c.database]}
+	q := query{name: name, prefix: c.prefix()}
 	prefix := []byte(q.prefix)
 	for len(args) > 0 {
 		taken := min(2, len(args))
@@ -64,9 +64,9 @@ func (c *conn) search(name string, args [][]byte) query {
 	return q
 }
 
-func (c *conn) inDatabase(key []byte) []byte {
-	return append([]byte(c.server.cfg.Databases[c.database]), key...)
-}
+func (c *conn) prefix() string { return c.server.cfg.Databases[c.database] }
+
+func (c *conn) inDatabase(key []byte) []byte { return append([]byte(c.prefix()), key...) }
 
 // findInHashSlot passes on the voter's own cursor. As SCAN does, it starts again if the hash slot has moved.
 func (c *conn) findInHashSlot(cursor uint64, q query) ([]byte, error) {
@@ -94,7 +94,7 @@ func (c *conn) lookupKeys(args [][]byte) []byte {
 	} else if err != nil {
 		return c.failedListing(err)
 	}
-	return c.conclude(array(withoutPrefix(elements(reply), c.server.cfg.Databases[c.database])...), nil)
+	return c.conclude(array(withoutPrefix(elements(reply), c.prefix())...), nil)
 }
 
 // keysWithTag fails if there are more than a lookup lists.
@@ -127,7 +127,7 @@ func (c *conn) describe(args [][]byte) []byte {
 		return c.failedListing(err)
 	}
 	if reply[0] == '*' {
-		reply = withoutPrefix([][]byte{reply}, c.server.cfg.Databases[c.database])[0]
+		reply = withoutPrefix([][]byte{reply}, c.prefix())[0]
 	}
 	return c.conclude(reply, nil)
 }

@@ -21,25 +21,21 @@ import (
 // forward starts a command that has keys.
 func (c *conn) forward(cmd *command, words [][]byte) {
 	words, resp3 := c.own(cmd, words), c.resp3
-	r := request{command: cmd, writes: cmd.writes(), bytes: sizeOf(words)}
-	for i, word := range words {
-		if !cmd.isKey(i) {
-			continue
-		}
-		if len(word) > session.MaxKey { // checked here, or a DEL could fail for only some of its keys
-			c.refuse(fmt.Sprintf("ERR a key may have %d bytes, with its database's prefix", session.MaxKey))
-			return
-		}
-		r.hashSlots, r.keys = append(r.hashSlots, keyspace.HashSlot(word)), r.keys+1
-		r.routes = append(r.routes, word)
+	reach := c.server.reachOf(cmd, words)
+	keys := reach.routes[:reach.keys]
+	if slices.ContainsFunc(keys, func(key []byte) bool { return len(key) > session.MaxKey }) { // or a DEL could fail for only some
+		c.refuse(fmt.Sprintf("ERR a key may have %d bytes, with its database's prefix", session.MaxKey))
+		return
 	}
-	slices.Sort(r.hashSlots)
-	r.hashSlots = slices.Compact(r.hashSlots)
+	r := request{command: cmd, writes: cmd.writes(), bytes: sizeOf(words), routes: reach.routes, keys: reach.keys, hashSlots: hashSlotsOf(reach.routes)}
 
 	send := (*conn).send
-	switch steps := c.inSteps(&r, words); {
-	case steps != nil:
-		send = steps
+	switch v := reach.reserving; {
+	case cmd.Name == "SESSION.LOOKUP":
+		send = lookUpIn(c.prefix())
+	case cmd.Name == "LOOKUP.RESERVE": // it can have no link, since its ID is not kept under its first word
+	case v != nil && (v.id == nil || len(r.hashSlots) > 1): // otherwise the voter reserves in the write itself, and so under its ID
+		send = v.send
 	case len(r.hashSlots) == 1 && r.writes:
 		r.link = c.linkFor(&r, words)
 	case len(r.hashSlots) == 1:
@@ -54,10 +50,6 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 		c.refuse(string(resp.CrossHashSlot))
 		return
 	}
-	if cmd.Name == "LOOKUP.RESERVE" {
-		r.hashSlots = slices.Compact(append(r.hashSlots, keyspace.HashSlot(words[1]))) // which is where it takes effect
-		r.routes = append(r.routes, words[1])
-	}
 	conclude := func(reply []byte, err error) []byte { return inProtocol(resp3, cmd, c.conclude(reply, err)) }
 	r.perform = func(ctx context.Context) []byte { return conclude(send(c, ctx, cmd, words)) }
 	if r.link != nil {
@@ -68,13 +60,13 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 
 // own returns a copy of a command's words, with the database's prefix before each key.
 func (c *conn) own(cmd *command, words [][]byte) [][]byte {
-	_, copies := c.appendOwn(nil, nil, cmd, words)
+	_, copies := cmd.appendOwn(nil, nil, c.prefix(), words)
 	return copies
 }
 
-// appendOwn is own, with room for the bytes and for the words. Both must be empty.
-func (c *conn) appendOwn(buf []byte, copies [][]byte, cmd *command, words [][]byte) ([]byte, [][]byte) {
-	prefix, size := c.server.cfg.Databases[c.database], 0
+// appendOwn is own for any prefix, with room for the bytes and for the words. Both must be empty.
+func (cmd *command) appendOwn(buf []byte, copies [][]byte, prefix string, words [][]byte) ([]byte, [][]byte) {
+	size := 0
 	for i, word := range words {
 		size += len(word)
 		if cmd.takesPrefix(i) {
@@ -91,7 +83,7 @@ func (c *conn) appendOwn(buf []byte, copies [][]byte, cmd *command, words [][]by
 		copies[i] = buf[start:]
 	}
 	if cmd.Name == "SESSION.ATOMIC" {
-		c.prefixParts(copies)
+		prefixParts(prefix, copies)
 	}
 	return buf, copies
 }

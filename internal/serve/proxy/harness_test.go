@@ -145,6 +145,18 @@ func textOfCommands(commands [][][]byte) string {
 	return strings.Join(texts, "; ")
 }
 
+func (s *stage) Lookup(ctx context.Context, alias string) ([]byte, error) {
+	return s.take(ctx, "look up "+alias)
+}
+
+func (s *stage) WriteAliased(ctx context.Context, w client.RawWrite) ([]byte, error) {
+	return s.take(ctx, "aliased "+textOfCommand(w.Words))
+}
+
+func (s *stage) CommitAliased(ctx context.Context, writes []client.RawWrite, _ ...client.Option) ([]byte, error) {
+	return s.WriteAliased(ctx, writes[0])
+}
+
 type withdrawnKey struct{}
 
 // WithdrawnBy takes no call for received. The client's own tests have those that are.

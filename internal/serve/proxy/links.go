@@ -31,8 +31,7 @@ func (c *conn) linkFor(r *request, words [][]byte) *link {
 	mayHaveID := slices.ContainsFunc(words[2:], func(word []byte) bool { return is(word, "ID") }) && r.command.takesID()
 	switch name := r.command.Name; {
 	case c.sequence.unordered, mayHaveID, len(words)+wordsOfAfter > resp.MaxWords, r.bytes > resp.MaxFrame/2:
-	case name == "GETEX", name == "LOOKUP.RESERVE": // the first may be a read, and the second's ID is not kept under its first word
-	case name == "SESSION.ATOMIC":
+	case name == "GETEX", name == "SESSION.ATOMIC": // the first may be a read
 	case c.server.cfg.Fleet.TakesLinks(words[1]):
 		return &link{Link: client.NewLink(words[1]), words: words, group: c.groupOf(r)}
 	}

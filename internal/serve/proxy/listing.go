@@ -59,7 +59,7 @@ type query struct {
 }
 
 func (c *conn) query(pattern []byte, options ...[]byte) query {
-	prefix := c.server.cfg.Databases[c.database]
+	prefix := c.prefix()
 	if prefix != "" || string(pattern) != "*" {
 		options = append(options, []byte("MATCH"), append(escape(prefix), pattern...))
 	}
@@ -69,7 +69,7 @@ func (c *conn) query(pattern []byte, options ...[]byte) query {
 // awaitOrphans waits for those that a query could see, and no others: theirs may be a group that is down.
 func (c *conn) awaitOrphans(q query) {
 	if q.anchor == "" {
-		c.awaitOrphansIn(c.stretch.ctx, 0, keyspace.HashSlots)
+		c.awaitOrphansOf(c.stretch.ctx, reach{everywhere: true})
 	} else {
 		c.awaitTurnOf([]byte(q.anchor))
 	}
@@ -86,7 +86,7 @@ func (c *conn) awaitTurnOf(key []byte) {
 		c.endListing = func() { keep(); done() }
 		c.jobs.awaitAll(c.stretch.ctx)
 	}
-	c.awaitOrphansIn(c.stretch.ctx, hashSlot, hashSlot+1)
+	c.awaitOrphansOf(c.stretch.ctx, reach{routes: [][]byte{key}})
 }
 
 // escape returns the pattern that matches only a text.

@@ -69,14 +69,14 @@ func (c *conn) beginAlone(cmd *command, words [][]byte) bool {
 		return false
 	}
 	l := idleLones.Get().(*lone)
-	l.bytes, l.words = c.appendOwn(l.bytes[:0], l.words[:0], cmd, words)
+	l.bytes, l.words = cmd.appendOwn(l.bytes[:0], l.words[:0], c.prefix(), words)
 	l.hashSlot, l.began = keyspace.HashSlot(l.words[1]), time.Now()
 
 	c.solo.mu.Lock()
 	defer c.solo.mu.Unlock()
 	group, late := s.cfg.Fleet.GroupOf(l.hashSlot)
 	// The intake's timer was set when the input arrived, and must still be running.
-	usual := !late && time.Since(c.in.arrived) < readAheadAfter/2 && s.orphans[anyHashSlot].Load() == nil && s.wills.present() == nil
+	usual := !late && time.Since(c.in.arrived) < readAheadAfter/2 && !s.hasOrphans()
 	taken := usual && len(l.words[1]) <= session.MaxKey && s.takeFreeRoomIn(&l.room, group, costOf(sizeOf(l.words), 1))
 	if !taken {
 		idleLones.Put(l)

@@ -19,10 +19,13 @@ type orphans [anyHashSlot + 1]atomic.Pointer[job]
 // anyHashSlot has a job for as long as any hash slot has.
 const anyHashSlot = keyspace.HashSlots
 
-func (js *jobs) leaveTo(o *orphans) (left int) {
+// leaveOrphans makes orphans of the writes that have jobs. It returns how many hash slots have any job.
+func (c *conn) leaveOrphans() (left int) {
+	js, o := c.jobs, &c.server.orphans
 	js.mu.Lock()
 	defer js.mu.Unlock()
 	for hashSlot, j := range js.latestWrite {
+		c.leaveWrites()
 		o.add(anyHashSlot, j)
 		o.add(hashSlot, j)
 	}
@@ -47,11 +50,15 @@ func (s *Server) hasOrphans() bool {
 	return s.wills.present() != nil || s.orphans[anyHashSlot].Load() != nil
 }
 
-// awaitOrphansIn waits for the orphans that a range of hash slots has now, or has been left in a will.
-func (c *conn) awaitOrphansIn(ctx context.Context, from, to int) {
-	_ = c.awaitWills(ctx, func(w *will) bool { return slices.Contains(w.hashSlots[from:to], true) })
+// awaitOrphansOf waits for the orphans that are now within a reach, or have been left there in a will.
+func (c *conn) awaitOrphansOf(ctx context.Context, r reach) {
+	hashSlots := hashSlotsOf(r.routes)
+	if r.everywhere {
+		hashSlots = []int{anyHashSlot}
+	}
+	_ = c.awaitWills(ctx, func(w *will) bool { return w.hasAny(hashSlots) })
 	var present []*job
-	for hashSlot := from; hashSlot < to; hashSlot++ {
+	for _, hashSlot := range hashSlots {
 		if orphan := c.server.orphans[hashSlot].Load(); orphan != nil {
 			present = append(present, orphan)
 		}
@@ -64,11 +71,52 @@ func (c *conn) awaitOrphansIn(ctx context.Context, from, to int) {
 	}
 }
 
+// awaitFleetWrites is for a read of the fences or of a consumer, which only the writes to every hash slot change. Those have no jobs.
+func (c *conn) awaitFleetWrites(ctx context.Context) {
+	_ = c.awaitWills(ctx, func(w *will) bool { return w.everywhere })
+}
+
+// awaitHolders is for a command that also reaches the sessions for which some aliases are reserved, and only the fleet knows those.
+// It stops waiting once the connection has left writes of its own, since these may be among the orphans, or ahead of them.
+func (c *conn) awaitHolders(ctx context.Context, aliases ...[]byte) error {
+	if !c.server.hasOrphans() || c.ownWrites.Err() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ownWrites, cancel)()
+	var asking sync.WaitGroup
+	for _, alias := range aliases {
+		asking.Go(func() {
+			reply, err := c.sendRead(ctx, func() ([]byte, error) { return c.server.cfg.Fleet.Read(ctx, [][]byte{[]byte("ALIAS.GET"), alias}) })
+			if err == nil && reply[0] == '*' && len(elements(reply)) > 0 { // the command's own steps will meet any refusal again
+				c.awaitOrphansOf(ctx, reach{routes: [][]byte{keyOf(reply)}})
+			}
+		})
+	}
+	asking.Wait()
+	if !c.maySend() {
+		return errAbandoned
+	}
+	return nil
+}
+
 // A will stands for the writes that a program sent before it hung up, and that have no jobs yet, since its reader is held up.
 // Others' commands wait for it before they take any room, which those writes will need. Then they find the orphans.
 type will struct {
-	of        *conn
-	hashSlots [keyspace.HashSlots]bool
+	of         *conn
+	everywhere bool
+	hashSlots  [anyHashSlot + 1]bool
+}
+
+func (w *will) add(hashSlots []int) {
+	for _, hashSlot := range hashSlots {
+		w.hashSlots[hashSlot], w.hashSlots[anyHashSlot] = true, true
+	}
+}
+
+func (w *will) hasAny(hashSlots []int) bool {
+	return slices.ContainsFunc(hashSlots, func(hashSlot int) bool { return w.everywhere || w.hashSlots[hashSlot] })
 }
 
 // wills are kept in the order of their making. A connection that has one waits only for earlier ones, so none waits in a circle.
@@ -107,9 +155,7 @@ func (c *conn) awaitWills(ctx context.Context, matters func(*will) bool) error {
 	return nil
 }
 
-func (r *request) isIn(w *will) bool {
-	return slices.ContainsFunc(r.hashSlots, func(hashSlot int) bool { return w.hashSlots[hashSlot] })
-}
+func (r *request) isIn(w *will) bool { return w.hasAny(r.hashSlots) }
 
 // unstarted is where the command that the reader is handling begins. mu also guards the input's buffer.
 type unstarted struct {
@@ -134,6 +180,10 @@ func (c *conn) nextCommand(limit int) ([][]byte, error) {
 // leaveWill runs from the moment that the intake finds a hang-up until the reader has ended.
 func (c *conn) leaveWill() {
 	w, wills := c.makeWill(), &c.server.wills
+	if w.hasAny([]int{anyHashSlot}) {
+		c.leaveWrites()
+	}
+	c.leaveOrphans() // the writes that are older than the will
 	wills.change(func(list []*will) []*will { return append(list, w) })
 	<-c.allStarted
 	wills.change(func(list []*will) []*will {
@@ -147,29 +197,19 @@ func (c *conn) makeWill() *will {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	ahead, _, starved := c.in.peek()
-	if starved {
-		for hashSlot := range w.hashSlots {
-			w.hashSlots[hashSlot] = true
-		}
-		return w
-	}
-	for _, hashSlot := range u.transaction {
-		w.hashSlots[hashSlot] = true
-	}
+	w.everywhere = starved
+	w.add(u.transaction)
 	for cmd, words := range c.server.writesIn(u.framer, append([]piece{{bytes: c.input.buf[u.from:]}}, ahead...)) {
-		if v := (reserving{server: c.server}); cmd.local == nil && cmd.Takes(len(words)) && cmd.reserves(words) && v.parse(cmd, words) {
-			for _, route := range v.routes {
-				w.hashSlots[keyspace.HashSlot(route)] = true
-			}
+		if w.everywhere {
+			break
+		} else if !cmd.Takes(len(words)) {
+			continue
 		}
-		for i, word := range words {
-			if cmd.Name == "LOOKUP.RESERVE" && i == 1 { // an alias, which has no prefix
-				w.hashSlots[keyspace.HashSlot(word)] = true
-			} else if cmd.local == nil && cmd.isKey(i) {
-				for _, prefix := range c.server.cfg.Databases {
-					w.hashSlots[keyspace.HashSlot(append([]byte(prefix), word...))] = true
-				}
-			}
+		for _, prefix := range c.server.cfg.Databases {
+			_, prefixed := cmd.appendOwn(nil, nil, prefix, words)
+			r := c.server.reachOf(cmd, prefixed)
+			w.everywhere = r.everywhere
+			w.add(hashSlotsOf(r.routes))
 		}
 	}
 	return w

@@ -19,27 +19,37 @@ var syntaxError = failure("ERR syntax error: see docs/reference/proxy-commands.m
 // A fleetWrite checks a command's arguments, and returns the call that performs it, or nil if they are bad.
 type fleetWrite func(c *conn, args [][]byte) func(context.Context) ([]byte, error)
 
+var errBehindOrphans = errors.New("the writes of a program that has hung up are still waiting for the fleet")
+
 // alone performs a write after all the connection's earlier commands, and before it reads another. A hang-up does not stop it.
-func (parse fleetWrite) alone(c *conn, args [][]byte) (reply []byte) {
-	write := parse(c, args)
-	if write == nil {
-		return syntaxError
-	}
-	r := &request{writes: true, arrived: c.in.arrived, priority: c.priority}
-	c.holdUpReader(func() {
-		c.jobs.awaitAll(c.whole)
-		if c.isBehindFailure(r) {
-			reply = c.conclude(nil, errBehindFailure)
-		} else if c.maySend() {
+func (parse fleetWrite) alone(cmd *command) func(*conn, [][]byte) []byte {
+	return func(c *conn, args [][]byte) (reply []byte) {
+		write := parse(c, args)
+		if write == nil {
+			return syntaxError
+		}
+		reach := c.server.reachOf(cmd, c.own(cmd, append([][]byte{nil}, args...)))
+		r := &request{writes: true, arrived: c.in.arrived, priority: c.priority}
+		c.holdUpReader(func() {
+			c.jobs.awaitAll(c.whole)
+			if c.isBehindFailure(r) {
+				reply = c.conclude(nil, errBehindFailure)
+				return
+			}
 			r.ctx, r.done = context.WithTimeout(c.owed, c.server.cfg.Timeout)
 			defer r.done()
-			ctx, done := c.callContext(r)
-			defer done()
-			reply = c.conclude(asReply(c.sendWrite(ctx, write)))
+			c.awaitOrphansOf(r.ctx, reach)
+			if r.ctx.Err() != nil {
+				reply = c.conclude(nil, errBehindOrphans)
+			} else if c.maySend() {
+				ctx, done := c.callContext(r)
+				defer done()
+				reply = c.conclude(asReply(c.sendWrite(ctx, write)))
+			}
 			c.noteIfTimedOut(r)
-		}
-	})
-	return reply
+		})
+		return reply
+	}
 }
 
 // eachOption calls the function of each option with so many words as it takes, and reports whether all were known and whole.
@@ -62,7 +72,7 @@ type option struct {
 
 // prefixOption sets a prefix to that of the database, which the option makes longer.
 func (c *conn) prefixOption(prefix *string) option {
-	*prefix = c.server.cfg.Databases[c.database]
+	*prefix = c.prefix()
 	return option{1, func(args [][]byte) { *prefix = string(c.inDatabase(args[0])) }}
 }
 
@@ -82,7 +92,7 @@ func (c *conn) listSessions(args [][]byte) []byte {
 	if err != nil {
 		return failure("ERR invalid cursor")
 	}
-	return c.nextPage(cursor, query{name: "SESSION.LIST", prefix: c.server.cfg.Databases[c.database], options: args[2:]})
+	return c.nextPage(cursor, query{name: "SESSION.LIST", prefix: c.prefix(), options: args[2:]})
 }
 
 func (c *conn) fenceOwner(args [][]byte) func(context.Context) ([]byte, error) {
@@ -116,7 +126,8 @@ func (c *conn) ownerFences(args [][]byte) []byte {
 	if !eachOption(args[1:], map[string]option{"AFTER": {1, func(args [][]byte) { after = string(args[0]) }}}) {
 		return syntaxError
 	}
-	ctx, database := c.stretch.ctx, c.server.cfg.Databases[c.database]
+	ctx, database := c.stretch.ctx, c.prefix()
+	c.awaitFleetWrites(ctx)
 	return c.conclude(asReply(c.sendRead(ctx, func() ([]byte, error) {
 		fences, err := c.server.cfg.Client.OwnerFences(ctx)
 		var each [][]byte
@@ -136,7 +147,7 @@ func (c *conn) ownerFences(args [][]byte) []byte {
 var heirIsFenced = failure("FENCED the heir has itself been fenced")
 
 func (c *conn) takeOver(args [][]byte) func(context.Context) ([]byte, error) {
-	filter, heir, database := client.Filter{Owner: string(args[0])}, string(args[1]), c.server.cfg.Databases[c.database]
+	filter, heir, database := client.Filter{Owner: string(args[0])}, string(args[1]), c.prefix()
 	var tags []client.Condition
 	if !eachOption(args[2:], map[string]option{
 		"PREFIX": c.prefixOption(&filter.Prefix),

@@ -34,7 +34,7 @@ type supplies struct {
 
 func (c *conn) takeReady(args [][]byte) func(context.Context) ([]byte, error) {
 	name := supplyName{string(c.inDatabase(args[0])), string(c.inDatabase(args[1]))}
-	ofDatabase := len(c.server.cfg.Databases[c.database])
+	ofDatabase := len(c.prefix())
 	return func(ctx context.Context) ([]byte, error) {
 		t, err := c.server.takeReady(ctx, name)
 		if errors.Is(err, client.ErrPoolEmpty) {
