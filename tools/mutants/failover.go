@@ -162,10 +162,16 @@ var failoverMutants = []mutant{
 		{"tuning/succession/succession.go", "i != s.Me && s.Pinger.avoids(i) }", "i != s.Me && (s.Pinger.avoids(i) || s.Names.Reach(s.group.Seat(i.Slot).Voter.Process) != 0) }"},
 	}},
 	{"an overworked leader hands over", "TestALeaderThatIsSlowedByItsClientsStays", []edit{
-		{"tuning/succession/succession.go", "!table.hasRoom(i.Slot, s.Pinger.work)", "false"},
+		{"tuning/succession/succession.go", "table.machines.isLight(slot)", "true"},
 	}},
 	{"a leader hands over to a full machine", "TestALeaderThatWaitsForAProcessorLeavesOnlyForAMachineWithRoom", []edit{
-		{"tuning/succession/latency.go", "+float64(t.busy[slot])/100", ""},
+		{"tuning/succession/machines.go", "+float64(t.busy[slot])/100", ""},
+	}},
+	{"a busy leader never leaves a slow machine", "TestABusyLeaderMovesOnlyToAQuickerMachine", []edit{
+		{"tuning/succession/succession.go", "table.machines.quicker(slot, me)", "false"},
+	}},
+	{"a busy leader returns to a slow machine", "TestABusyLeaderMovesOnlyToAQuickerMachine", []edit{
+		{"tuning/succession/succession.go", "table.machines.slower(s.preferred.Slot, s.Me.Slot)", "false"},
 	}},
 	{"a leader's stalls are forgotten", "TestLeadershipStaysAwayFromAVoterThatKeepsStalling", []edit{
 		{"tuning/succession/avoid.go", "r.lapses > 1 &&", "false &&"},
@@ -189,6 +195,6 @@ var failoverMutants = []mutant{
 		{"tuning/timers/witness.go", "a.answered[slot] >= 2", "a.answered[slot] >= 1"},
 	}},
 	{"any lead is reason to hand over", "TestLeadershipStaysWhenNobodyWouldBeFaster", []edit{
-		{"tuning/succession/succession.go", "i.Slot, margin)", "i.Slot, 0*margin)"},
+		{"tuning/succession/succession.go", "table.Slower(me, slot, s.leeway(slot)+detour)", "table.Slower(me, slot, 0)"},
 	}},
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"example.com/muster/internal/tuning/pace"
 )
 
 // On a full machine the leader gets little of a processor, and waits for it most. So would its successor.
@@ -22,6 +24,49 @@ func TestALeaderThatWaitsForAProcessorLeavesOnlyForAMachineWithRoom(t *testing.T
 		d.Load.Machine = 0.1
 		w.Require("it leaves for that machine", w.Within(8*second, d.leads))
 	})
+}
+
+// Its own work delays its pings wherever it leads, so only the machines can tell whether to move.
+func TestABusyLeaderMovesOnlyToAQuickerMachine(t *testing.T) {
+	quiet := pace.Load{Machine: 0.3, Own: 1.7, Room: 7}
+	stolen, full := pace.Load{Machine: 0.6, Own: 1.7, Room: 7, Stolen: 0.4}, pace.Load{Machine: 1, Own: 1.7, Room: 3.4}
+	// on gives the preferred voter one machine, and the rest another. Whoever leads is slow to answer.
+	on := func(w *World, length time.Duration, preferred, rest pace.Load) (a, d *Process) {
+		a, b, c, d, e := busy(w, length)
+		five := []*Process{a, b, c, d, e}
+		each(five, func(p *Process) { p.Load = rest })
+		a.Load = preferred
+		for at := time.Duration(0); at < length; at += 100 * ms {
+			w.After(at, func() {
+				each(five, func(p *Process) { p.lag = ms / 10 })
+				if leader := leaderAmong(five...); leader != nil {
+					leader.lag = 10 * ms
+				}
+			})
+		}
+		return a, d
+	}
+	for name, slow := range map[string]pace.Load{"a busy host": stolen, "busy neighbours": full} {
+		variant(t, name+" for all", func(w *World) {
+			a, _ := on(w, 10*second, slow, slow)
+			w.Throughout(10*second, "it stays", a.leads)
+		})
+		variant(t, name+" for all but one", func(w *World) {
+			_, d := on(w, 10*second, slow, slow)
+			d.Load = quiet
+			w.Require("it leaves for that one", w.Within(8*second, d.leads))
+		})
+		variant(t, name+" for the preferred voter", func(w *World) {
+			w.Timing.Avoid = 10 * second
+			a, _ := on(w, 70*second, slow, quiet)
+			w.Require("it leaves", w.Within(8*second, func() bool { return !a.leads() }))
+			w.Run(second)
+			before := elections(w)
+			w.Throughout(30*second, "leadership stays there", func() bool { return elections(w) == before })
+			a.Load = quiet
+			w.Require("it returns once the machine is quick", w.Within(30*second, a.leads))
+		})
+	}
 }
 
 // Its syncs are the longest part of its rounds, but they are not what holds its pings up.

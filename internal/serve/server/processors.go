@@ -23,6 +23,8 @@ type processorTimes struct {
 	// idle is the time for which the processors that this process may run on have been idle.
 	idle       time.Duration
 	processors int
+	// stolen is the time for which a virtual machine's host has kept them waiting.
+	stolen time.Duration
 	// quota is how many processors its cgroup may use, or 0 for any, and used is the time that it has used.
 	quota float64
 	used  time.Duration
@@ -43,9 +45,7 @@ func (m *processorMeter) measure() (load pace.Load, over time.Duration) {
 		return load, 0
 	}
 	over = m.last.at.Sub(before.at)
-	load.Machine, _ = m.last.busySince(before)
-	load.Own = float64(m.last.own-before.own) / float64(over)
-	return load, over
+	return m.last.loadSince(before), over
 }
 
 // ownTime returns the processor time that this process has used.
@@ -55,16 +55,25 @@ func ownTime() time.Duration {
 	return time.Duration(own.Nano())
 }
 
-func (t processorTimes) busySince(before processorTimes) (share float64, known bool) {
+// loadSince has only the process's own use, unless both readings are of the same processors.
+func (t processorTimes) loadSince(before processorTimes) (load pace.Load) {
+	cores := func(now, then time.Duration) float64 { return (now - then).Seconds() / t.at.Sub(before.at).Seconds() }
+	load.Own = cores(t.own, before.own)
 	if t.processors == 0 || t.processors != before.processors || t.quota != before.quota {
-		return 0, false
+		return load
 	}
-	elapsed := t.at.Sub(before.at).Seconds()
-	share = 1 - (t.idle-before.idle).Seconds()/elapsed/float64(t.processors)
+	most, free := float64(t.processors), cores(t.idle, before.idle)
+	load.Machine = 1 - free/most
+	if stolen := cores(t.stolen, before.stolen); stolen > 0 {
+		load.Stolen = stolen / max(most-free, stolen)
+	}
 	if t.quota > 0 {
-		share = max(share, (t.used-before.used).Seconds()/elapsed/t.quota)
+		used := cores(t.used, before.used)
+		load.Machine, most, free = max(load.Machine, used/t.quota), min(most, t.quota), min(free, t.quota-used)
 	}
-	return share, true
+	// The kernel, or a proxy beside the voter, may do as much again for the voter's packets. That is no neighbour's work.
+	load.Room = min(most, max(free, 0)+2*load.Own)
+	return load
 }
 
 func readProcessorTimes(root fs.FS, allowed *unix.CPUSet, now time.Time) processorTimes {
@@ -79,10 +88,12 @@ func readProcessorTimes(root fs.FS, allowed *unix.CPUSet, now time.Time) process
 			break
 		}
 		fields := strings.Fields(line)
-		if number, err := strconv.Atoi(fields[0][len("cpu"):]); err == nil && allowed.IsSet(number) && len(fields) > 5 {
+		if number, err := strconv.Atoi(fields[0][len("cpu"):]); err == nil && allowed.IsSet(number) && len(fields) > 8 {
 			idle, _ := strconv.Atoi(fields[4])
 			waitingForDisk, _ := strconv.Atoi(fields[5])
+			stolen, _ := strconv.Atoi(fields[8])
 			t.idle += time.Duration(idle+waitingForDisk) * tick
+			t.stolen += time.Duration(stolen) * tick
 			t.processors++
 		}
 	}

@@ -1,6 +1,9 @@
 package pace
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A Load says how busy a process and its machine have lately been. It is the one measure of that: whatever
 // adapts to load is given this value, and the simulator chooses it. The zero value is an idle machine.
@@ -9,13 +12,21 @@ type Load struct {
 	Machine float64
 	// Own is how many processors this process has used.
 	Own float64
+	// Room is how many processors this process could have, or 0 if that is unknown.
+	Room float64
+	// Stolen is the share that a virtual machine's host withholds of the time for which its processors want to run.
+	Stolen float64
 }
 
 // Toward returns the load after a measurement of some time. Rounds follow the load and also cause it, so quick whole steps would oscillate.
 func (l Load) Toward(measured Load, over time.Duration) Load {
 	const wholeStep = 750 * time.Millisecond
 	step := min(float64(over)/float64(wholeStep), 1)
-	return Load{l.Machine + step*(min(max(measured.Machine, 0), 1)-l.Machine), measured.Own}
+	toward := func(from, to float64) float64 { return from + step*(to-from) }
+	return Load{
+		Machine: toward(l.Machine, min(max(measured.Machine, 0), 1)), Own: measured.Own,
+		Room: toward(cmp.Or(l.Room, measured.Room), measured.Room), Stolen: toward(l.Stolen, measured.Stolen),
+	}
 }
 
 // HasRoom reports whether work that shortens a wait is unlikely to lengthen another.

@@ -50,11 +50,10 @@ func (m *latencyMeter) Usual(now time.Duration) (usual Latencies) {
 
 // A latencyTable holds what all slots have measured.
 type latencyTable struct {
-	shape   roster.Shape
-	usual   [roster.MaxSlots]Latencies
-	holdUps holdUpTable
-	// busy has the share of each voter's processors that is in use, in percent.
-	busy [roster.MaxSlots]uint8
+	shape    roster.Shape
+	usual    [roster.MaxSlots]Latencies
+	holdUps  holdUpTable
+	machines machineTable
 }
 
 // Cost estimates how long a round would take if a slot led: the time for its own
@@ -81,13 +80,6 @@ func (t *latencyTable) Cost(leader int) time.Duration {
 // SyncsTooSlowly reports whether a slot's syncs take longer than can be measured, so that its Cost may be far too low.
 func (t *latencyTable) SyncsTooSlowly(slot int) bool { return t.usual[slot][slot] >= longestSample }
 
-// hasRoom reports whether a slot could take on work that fills so many processors, and not be delayed by it.
-// Work comes in bursts, so that takes far more room than its average. No machine has room for a third of
-// a processor, since one thread does most of it.
-func (t *latencyTable) hasRoom(slot int, work float64) bool {
-	return 3*work+float64(t.busy[slot])/100 < 1
-}
-
 // SyncsSlower reports whether a's syncs alone take longer than b's rounds would, by more than a margin.
 func (t *latencyTable) SyncsSlower(a, b int, margin time.Duration) bool {
 	return t.Cost(b) != 0 && t.usual[a][a] > t.tailCost(b)+margin
@@ -98,6 +90,9 @@ func (t *latencyTable) compare(leader, other int) string {
 	text := fmt.Sprintf("a round would take %v, and takes %v here", t.Cost(other), t.Cost(leader))
 	if t.holdUps.penalty(leader) > 0 {
 		text += ", where messages are often held up"
+	}
+	if t.machines.quicker(other, leader) {
+		text += fmt.Sprintf("; its work would get %.0f%% of full speed, and gets %.0f%% here", 100*t.machines.worst(other), 100*t.machines.best(leader))
 	}
 	return text
 }

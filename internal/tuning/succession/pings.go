@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"math"
 	"time"
 
 	"example.com/muster/internal/protocol/roster"
@@ -15,6 +16,9 @@ type Ping struct {
 	HoldUps    HoldUps       `json:",omitzero"`
 	Slow       bool          `json:",omitzero"`
 	Busy       uint8         `json:",omitzero"` // percent of the sender's processors
+	// Room and Stolen are those of the sender's [pace.Load], in hundredths.
+	Room   uint32 `json:",omitzero"`
+	Stolen uint8  `json:",omitzero"`
 }
 
 // Only one ping in pingsPerReport has HoldUps, which take long to parse.
@@ -35,16 +39,14 @@ type Pinger struct {
 	meter       latencyMeter
 	holdUps     holdUpMeter
 	table       latencyTable
-	// work is the most processors that this process has used in the measurement.
-	work    float64
-	records [roster.MaxSlots]record
+	records     [roster.MaxSlots]record
 }
 
 // runUntil begins a measurement, or prolongs the one under way.
 func (p *Pinger) runUntil(t time.Duration) {
 	if p.Now >= p.until {
 		p.meter, p.holdUps, p.table = latencyMeter{}, holdUpMeter{}, latencyTable{shape: p.Shape}
-		p.next, p.work = max(p.next, p.Now), 0
+		p.next = max(p.next, p.Now)
 	}
 	p.until = t
 }
@@ -61,7 +63,8 @@ func (p *Pinger) Work(unfit bool) {
 	p.next = max(p.next, p.Now-p.interval()/2) + p.interval()
 	p.meter.Add(p.Slot, p.Disk.Sync)
 	ping := &Ping{Sent: p.Now, Latencies: p.meter.Usual(p.Now)}
-	p.work, ping.Busy = max(p.work, p.Load.Own), uint8(100*p.Load.Machine)
+	ping.Busy, ping.Room, ping.Stolen = uint8(100*p.Load.Machine), uint32(math.Ceil(100*p.Load.Room)), uint8(100*p.Load.Stolen)
+	p.table.machines.work = max(p.table.machines.work, p.Load.Own)
 	p.sent++
 	if p.sent%pingsPerReport == 0 {
 		ping.HoldUps = p.holdUps.counts
@@ -71,7 +74,8 @@ func (p *Pinger) Work(unfit bool) {
 }
 
 func (p *Pinger) enter(slot int, ping *Ping) {
-	p.table.usual[slot], p.table.busy[slot] = ping.Latencies, ping.Busy
+	p.table.usual[slot] = ping.Latencies
+	p.table.machines.enter(slot, ping)
 	if ping.HoldUps != (HoldUps{}) {
 		p.table.holdUps.of[slot] = ping.HoldUps
 	}

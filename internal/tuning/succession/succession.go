@@ -172,7 +172,8 @@ func (s *Succession) Work() {
 		s.step, s.stepEnds, s.prolonged = step, s.Now+s.comparisonTime()/2, true
 		s.Pinger.until = s.stepEnds
 	case step != measuringReturn || s.preferred == roster.Incarnation{}:
-	case table.Slower(s.preferred.Slot, s.Me.Slot, (s.leeway(s.Me.Slot)+s.detour(s.preferred.Slot, s.Me.Slot))*2/3) || table.SyncsTooSlowly(s.preferred.Slot):
+	case table.Slower(s.preferred.Slot, s.Me.Slot, (s.leeway(s.Me.Slot)+s.detour(s.preferred.Slot, s.Me.Slot))*2/3) || table.SyncsTooSlowly(s.preferred.Slot),
+		table.machines.slower(s.preferred.Slot, s.Me.Slot):
 		s.Pinger.avoid(s.preferred)
 	default:
 		s.handTo(s.preferred, "that voter is preferred")
@@ -201,21 +202,28 @@ func (s *Succession) detour(home, away int) time.Duration {
 
 func (s *Succession) shuns(i roster.Incarnation) bool { return s.Preference.Shunned[i.Slot] }
 
-// muchFasterVoter returns the most preferred voter to which this leader has lost the last measurement.
-// Its own work would follow leadership, and so would the delays that the work causes. So against a voter
-// that has no room for that work, only its disk counts.
-func (s *Succession) muchFasterVoter() (roster.Incarnation, bool) {
-	table := &s.Pinger.table
+// muchFasterVoter returns a voter to which this leader has lost the last measurement: the most preferred, unless its machine is slower than another's.
+func (s *Succession) muchFasterVoter() (faster roster.Incarnation, found bool) {
 	for _, i := range s.group.Healthy(false) {
-		margin, slower := s.leeway(i.Slot)+s.detour(s.Me.Slot, i.Slot), table.Slower
-		if !table.hasRoom(i.Slot, s.Pinger.work) {
-			slower = table.SyncsSlower
-		}
-		if !s.unreachable(i) && !s.Pinger.avoids(i) && !s.shuns(i) && slower(s.Me.Slot, i.Slot, margin) {
-			return i, true
+		fit := !s.unreachable(i) && !s.Pinger.avoids(i) && !s.shuns(i)
+		if fit && s.losesTo(i.Slot) && (!found || s.Pinger.table.machines.slower(faster.Slot, i.Slot)) {
+			faster, found = i, true
 		}
 	}
-	return roster.Incarnation{}, false
+	return faster, found
+}
+
+// losesTo reports whether a slot would lead much faster. This leader's work would follow leadership, and so would the delays
+// that the work causes. So its pings count only if that work is light, or if its machine explains them. Its disk always counts.
+func (s *Succession) losesTo(slot int) bool {
+	table, me, detour := &s.Pinger.table, s.Me.Slot, s.detour(s.Me.Slot, slot)
+	switch {
+	case table.machines.isLight(slot):
+		return table.Slower(me, slot, s.leeway(slot)+detour)
+	case table.machines.quicker(slot, me):
+		return table.Slower(me, slot, s.Timing.Slow/2+detour)
+	}
+	return table.SyncsSlower(me, slot, s.leeway(slot)+detour)
 }
 
 // HeardReach records what a follower says of this leader's name.
