@@ -46,6 +46,7 @@ and for [each series of runs](runs).
 - [rhythm](rhythm.md): Suspecting a leader by its own rhythm
 - [slow-disks](slow-disks.md): No timeout has a ceiling, since a disk may be slow
 - [slow-leaders](slow-leaders.md): Replacing a slow leader, by measurement
+- [slow-machines](slow-machines.md): A busy leader on a slow machine
 - [spare-capacity](spare-capacity.md): A catch-up takes only the room that there is
 - [split-votes](split-votes.md): Elections on a slow network
 - [starved-leaders](starved-leaders.md): Elections on starved machines

@@ -1,0 +1,31 @@
+# A busy leader on a slow machine
+<!-- topic: failovers and restarts -->
+
+**Chosen:** voters report how many processors they could have, and how much of their time the host steals. A busy leader leaves for a machine that would do its work a quarter faster, and does not return to a slower one.
+
+## The problem
+[On separate machines](runs/the-carrier-on-separate-machines.md), one leader had 58% of the failed calls, and stayed on its host for the whole run. Others handed back to a preferred voter on such a host.
+
+Both had one cause. A busy leader's own work delays [its pings](slow-leaders.md), so it always measures worse than a follower.
+For leaving, [pings were therefore ignored](bugs/leadership-moves-for-nothing.md) from a third of a core, and these leaders use 1.7. For returning they were not, so the preferred voter always won.
+
+## The rule
+Each voter's machine is given a speed for the leader's work:
+
+    (the share of its time that is not stolen) × min(1, room / (3 × the cores that the leader uses))
+
+Room is the idle cores, within any quota, and twice what the voter itself uses, since the kernel does about as much again for its packets. Voters that share a machine see the same idle cores, so the leader always has most room, and stays.
+The leader's best report of a measurement is set against the other's worst, so noise favours staying. It must lose twice in a row, and its pings must be slower too.
+
+| not chosen | why |
+|---|---|
+| the other machine has idle cores for the work | A full machine of 32 cores still has five idle, so leaders would go round it. And a busy host leaves its guest's cores idle |
+| how long the voter's own threads wait for a core | Linux favours a thread that mostly sleeps, so a follower should look better than a leader on the same machine. It also misses stolen time |
+| hand over, and see | Each try costs an overloaded group calls |
+
+## What it cannot see
+A slower processor, a lossy link under a busy leader, and a quota of cgroup version 1. And stolen time flatters a full machine, since a processor that never sleeps is seldom made to wait:
+on one host, two cores with twelve hogs lost 15% of their time, and two that served requests lost 50%.
+
+## The 64 changes of leader
+[One run on one machine](runs/the-second-redesigns-beside-edbca18c.md) counted 64. That is the sum over 16 clients, each of which counts every change, so it was about four in eight groups. Its logs are gone.
