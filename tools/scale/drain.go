@@ -31,8 +31,6 @@ type drainCommand struct {
 	Plan bool `help:"Only list the groups touched, and those that lose a majority."`
 }
 
-const drainPatience = 2 * time.Minute
-
 // An arrival is a volume that has reached this host.
 type arrival struct {
 	seat
@@ -64,7 +62,7 @@ func (c drainCommand) Run(h *host) error {
 		var a arrival
 		select {
 		case a = <-arrivals:
-		case <-time.After(drainPatience):
+		case <-time.After(patience):
 			return fmt.Errorf("a volume did not arrive: give every host the same command, over %v ahead", c.Ahead)
 		}
 		h.Must(a.err)
@@ -76,7 +74,7 @@ func (c drainCommand) Run(h *host) error {
 			departures.Go(func() error { return c.watchLoser(loser) })
 		}
 	}
-	h.awaitReady(holders, time.Unix(c.At, 0), drainPatience)
+	h.awaitReady(holders, time.Unix(c.At, 0), patience)
 	h.save()
 	return departures.Wait()
 }

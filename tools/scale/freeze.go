@@ -17,6 +17,9 @@ import (
 	"example.com/muster/internal/lab/rig"
 )
 
+// prepareAhead is how long before the moment the leader is found, and its sessions are made.
+const prepareAhead = 4 * time.Second
+
 type freezeCommand struct {
 	moment
 	Group    int           `help:"The group. The host of its leader acts."`
@@ -27,7 +30,7 @@ type freezeCommand struct {
 
 // Run uses the clients and the checks of `muster drill pause`.
 func (c freezeCommand) Run(h *host) error {
-	c.await(copyAhead)
+	c.await(prepareAhead)
 	at := slices.IndexFunc(h.voters, func(p *rig.Process) bool { return p.Group == c.Group && h.leads(p) })
 	if at < 0 {
 		return nil
@@ -65,7 +68,7 @@ func (h *host) leads(p *rig.Process) bool {
 func (c freezeCommand) freeze(h *host, old *rig.Process, w *recorder.Recorder, log *record.Writer) {
 	set := w.NewSessionSet(h.Ctx, c.Group, c.Sessions)
 	dial := func() *recorder.DirectConn {
-		conn, err := set.DirectConn(h.Ctx, old.Addr(), 2*c.For+time.Minute)
+		conn, err := set.DirectConn(h.Ctx, old.Addr(), 2*c.For+patience)
 		h.Must(err)
 		return conn
 	}
@@ -74,14 +77,14 @@ func (c freezeCommand) freeze(h *host, old *rig.Process, w *recorder.Recorder, l
 	defer reads.Close()
 	oldAddr, err := net.ResolveTCPAddr("tcp", old.Addr()) // the record has no host names
 	h.Must(err)
-	place := h.moved(old.Place).On(h.Copy(old.Data))
 
 	began := c.await(0)
 	var inFlight sync.WaitGroup
 	inFlight.Go(func() { writes.Write(h.Ctx) })
 	time.Sleep(10 * time.Millisecond) // a few rounds, so that the writes are at every stage
 	old.Pause()
-	h.awaitReady([]*rig.Process{h.startHeir(old, place)}, began, max(c.For, time.Minute))
+	place := h.moved(old.Place).On(h.Copy(old.Data)) // only now, since a copy of a large disk that is in use is torn
+	h.awaitReady([]*rig.Process{h.startHeir(old, place)}, began, max(c.For, patience))
 	ban := record.Ban{To: oldAddr.String(), Span: record.Span{From: log.Now()}, Promise: record.OnePerSlot, Why: "it had been superseded", Retired: true}
 	fmt.Printf("%d writes are in flight\n", set.MoveOn(h.Ctx))
 	inFlight.Go(func() { reads.Read(h.Ctx) })

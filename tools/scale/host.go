@@ -48,10 +48,7 @@ func openHost(config *fleet.Config) *host {
 	binary := filepath.Join(filepath.Dir(os.Args[0]), "muster")
 	h.Fleet = rig.Open(h.Program, config, rig.Options{Binary: binary, Root: cli.Data, Logs: cli.Logs, Detach: true})
 
-	s := state{Where: placement{}}
-	if saved, err := os.ReadFile(stateFile()); !errors.Is(err, fs.ErrNotExist) {
-		h.Must(errors.Join(err, json.Unmarshal(saved, &s)))
-	}
+	s := h.saved()
 	adopt := func(saved []savedProcess) (processes []*rig.Process) {
 		for _, p := range saved {
 			processes = append(processes, h.Adopt(p.Place, p.PID))
@@ -61,6 +58,14 @@ func openHost(config *fleet.Config) *host {
 	h.voters, h.strays, h.nextPort, h.where = adopt(s.Voters), adopt(s.Strays), s.NextPort, s.Where
 	h.addNewGroups()
 	return h
+}
+
+func (h *host) saved() state {
+	s := state{Where: placement{}}
+	if saved, err := os.ReadFile(stateFile()); !errors.Is(err, fs.ErrNotExist) {
+		h.Must(errors.Join(err, json.Unmarshal(saved, &s)))
+	}
+	return s
 }
 
 // addNewGroups takes on this host's voters of the groups that it has not seen before.
@@ -92,7 +97,8 @@ func (h *host) save() {
 	}
 	running := slices.DeleteFunc(slices.Clone(h.strays), func(p *rig.Process) bool { return !p.Running() })
 	text, err := json.Marshal(state{describe(h.voters), describe(running), h.nextPort, h.where})
-	h.Must(errors.Join(err, os.WriteFile(stateFile(), text, 0o644)))
+	next := stateFile() + ".next" // a probe may be reading it
+	h.Must(errors.Join(err, os.WriteFile(next, text, 0o644), os.Rename(next, stateFile())))
 }
 
 // moved returns a place like the given one, on ports that this host has never used.

@@ -4,7 +4,7 @@
 //	scale --dir D --host H --data ROOT start
 //	scale --dir D --host H --data ROOT drain --at $(date -d 'next minute' +%s) --voters 300 --copies 30
 //
-// It is for experiments. A fleet in earnest runs under systemd or Kubernetes.
+// carrier.sh has the steps of a run at full size. It is all for experiments. A fleet in earnest runs under systemd or Kubernetes.
 package main
 
 import (
@@ -35,7 +35,7 @@ var cli struct {
 	Follow followCommand `cmd:"" help:"After a resize has changed fleet.toml, start this host's new voters and stop its retired ones."`
 	Freeze freezeCommand `cmd:"" help:"Freeze a leader with writes in flight, and hand its slot to a copy."`
 	Floor  floorCommand  `cmd:"" help:"In place of this host's leaders, run servers that only answer."`
-	Probe  probeCommand  `cmd:"" help:"Measure a bare round trip to another machine, and this one's load."`
+	Probe  probeCommand  `cmd:"" help:"Record where this machine's time goes, and a bare round trip to another."`
 }
 
 func main() {
@@ -106,8 +106,8 @@ type moment struct {
 	At int64 `required:"" help:"When to act, as date +%s counts."`
 }
 
-// copyAhead is how long before the moment a frozen leader's disk is copied.
-const copyAhead = 4 * time.Second
+// patience is how long a voter may take to move. One with a million sessions has needed 100 s under load.
+const patience = 4 * time.Minute
 
 // await sleeps until so long before the moment.
 func (m moment) await(ahead time.Duration) time.Time {

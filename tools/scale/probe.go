@@ -3,99 +3,99 @@ package main
 import (
 	"encoding/binary"
 	"encoding/json"
-	"fmt"
 	"net"
 	"os"
 	"slices"
-	"strconv"
 	"time"
 
-	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/rig"
 )
 
-// probeCommand measures what a machine offers without Muster, to be reported beside a run.
+// probeCommand records what a machine does, and what it offers without Muster, to be reported beside a run.
 type probeCommand struct {
-	moment
-	For  time.Duration `default:"1m" help:"How long to measure."`
-	Peer string        `required:"" help:"Another machine, which runs the same command."`
-	Port int           `default:"5999" help:"The UDP port on both."`
+	For   time.Duration `default:"1h" help:"How long to record."`
+	Every time.Duration `default:"5s" help:"The time that each line covers. All machines' lines end together."`
+	Peer  string        `required:"" help:"Another machine, which runs the same command."`
+	Port  int           `default:"5999" help:"The UDP port on both."`
 }
 
 // probeEvery is long enough that the probe adds little to the machine's wake-ups.
 const probeEvery = 20 * time.Millisecond
 
-// A probeResult is printed as one line of JSON.
-type probeResult struct {
-	Host string  `json:"host"`
-	P50  float64 `json:"round_trip_p50_ms"`
-	P99  float64 `json:"round_trip_p99_ms"`
-	Lost int     `json:"lost"`
-	// Stolen is the time for which a virtual machine was waiting for its host.
-	Busy    float64 `json:"busy_cores"`
-	Stolen  float64 `json:"stolen_cores"`
-	Packets int64   `json:"packets_sent_per_second"`
+// A probeLine is printed as one line of JSON.
+type probeLine struct {
+	Host  string  `json:"host"`
+	Until int64   `json:"until"`
+	P50   float64 `json:"round_trip_p50_ms"`
+	P99   float64 `json:"round_trip_p99_ms"`
+	// Each of these is how much a total has grown in a second.
+	Machine totals            `json:"machine"`
+	Voters  map[string]totals `json:"voters,omitempty"`
 }
 
 // A probe's datagram is one of these bytes, and the time at which it was first sent.
 const ping, echo = 0, 1
 
-func (c probeCommand) Run() error {
-	peer, err := net.ResolveUDPAddr("udp", net.JoinHostPort(c.Peer, strconv.Itoa(c.Port)))
-	if err != nil {
-		return err
-	}
-	socket, err := net.ListenUDP("udp", &net.UDPAddr{Port: c.Port})
-	if err != nil {
-		return err
-	}
-	began := c.await(0)
-	busy, stolen := cpuSeconds()
-	packets := bench.PacketsSent()
-	result := make(chan []time.Duration)
-	go func() { result <- answerProbes(socket, began) }()
-	sent := 0
-	for ; time.Since(began) < c.For; sent++ {
-		_, _ = socket.WriteToUDP(binary.BigEndian.AppendUint64([]byte{ping}, uint64(time.Since(began))), peer) // or it counts as lost
-		time.Sleep(probeEvery)
-	}
-	busyAfter, stolenAfter := cpuSeconds()
-	packets = bench.PacketsSent() - packets
-	time.Sleep(time.Second / 2) // for the last echoes, in both directions
-	socket.Close()
+func (c probeCommand) Run(h *host) error {
+	peer, err := net.ResolveUDPAddr("udp", fleet.JoinAddr(c.Peer, c.Port))
+	h.Must(err)
+	own, err := net.ResolveUDPAddr("udp", fleet.JoinAddr(cli.Host, c.Port))
+	h.Must(err)
+	socket, err := net.ListenUDP("udp", own)
+	h.Must(err)
+	defer socket.Close()
+	began, trips := time.Now(), make(chan time.Duration, time.Minute/probeEvery+c.Every/probeEvery)
+	go answerProbes(socket, began, trips)
+	go func() {
+		for range time.Tick(probeEvery) {
+			_, _ = socket.WriteToUDP(binary.BigEndian.AppendUint64([]byte{ping}, uint64(time.Since(began))), peer) // it may be cut off
+		}
+	}()
 
-	trips := <-result
-	if len(trips) == 0 {
-		return fmt.Errorf("%s never answered: run the same command there", c.Peer)
+	watched := map[int]*rig.Process{}
+	for before := h.read(watched); time.Since(began) < c.For; {
+		until := time.Now().Truncate(c.Every).Add(c.Every)
+		time.Sleep(time.Until(until))
+		now := h.read(watched)
+		seconds := now.at.Sub(before.at).Seconds()
+		line := probeLine{Host: cli.Host, Until: until.Unix(), Machine: now.machine.rates(before.machine, seconds), Voters: map[string]totals{}}
+		for name, voter := range now.voters {
+			if was, known := before.voters[name]; known {
+				line.Voters[name] = voter.rates(was, seconds)
+			}
+		}
+		line.P50, line.P99 = percentiles(trips)
+		h.Must(json.NewEncoder(os.Stdout).Encode(line))
+		before = now
 	}
-	slices.Sort(trips)
-	ms := func(percent int) float64 { return float64(trips[len(trips)*percent/100].Microseconds()) / 1000 }
-	seconds := c.For.Seconds()
-	return json.NewEncoder(os.Stdout).Encode(probeResult{
-		cli.Host, ms(50), ms(99), sent - len(trips),
-		(busyAfter - busy) / seconds, (stolenAfter - stolen) / seconds, int64(float64(packets) / seconds),
-	})
+	return nil
 }
 
 // answerProbes echoes pings and times echoes, until the socket is closed.
-func answerProbes(socket *net.UDPConn, began time.Time) (trips []time.Duration) {
+func answerProbes(socket *net.UDPConn, began time.Time, trips chan<- time.Duration) {
 	for datagram := make([]byte, 9); ; {
 		switch _, from, err := socket.ReadFromUDP(datagram); {
 		case err != nil:
-			return trips
+			return
 		case datagram[0] == ping:
 			datagram[0] = echo
-			_, _ = socket.WriteToUDP(datagram, from) // the sender counts it as lost
+			_, _ = socket.WriteToUDP(datagram, from) // it may be cut off
 		default:
-			trips = append(trips, time.Since(began)-time.Duration(binary.BigEndian.Uint64(datagram[1:])))
+			trips <- time.Since(began) - time.Duration(binary.BigEndian.Uint64(datagram[1:]))
 		}
 	}
 }
 
-// cpuSeconds returns the machine's totals since it started, or zeros without /proc.
-func cpuSeconds() (busy, stolen float64) {
-	const ticks = 100
-	var user, nice, system, idle, wait, irq, softirq, steal float64
-	text, _ := os.ReadFile("/proc/stat")
-	_, _ = fmt.Sscan(string(text), new(string), &user, &nice, &system, &idle, &wait, &irq, &softirq, &steal)
-	return (user + nice + system + irq + softirq) / ticks, steal / ticks
+// percentiles takes the round trips that have ended, and returns milliseconds, or zeros if there were none.
+func percentiles(trips <-chan time.Duration) (p50, p99 float64) {
+	var ms []float64
+	for range len(trips) {
+		ms = append(ms, float64((<-trips).Microseconds())/1000)
+	}
+	if len(ms) == 0 {
+		return 0, 0
+	}
+	slices.Sort(ms)
+	return ms[len(ms)/2], ms[len(ms)*99/100]
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -76,7 +77,12 @@ func (f *Fleet) metrics(ctx context.Context, addr string) (map[string]float64, e
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s", request.URL, response.Status)
 	}
-	metrics, lines := map[string]float64{}, bufio.NewScanner(response.Body)
+	return ParseMetrics(response.Body)
+}
+
+// ParseMetrics returns metrics by name. Of those that differ only in their labels, it keeps the last.
+func ParseMetrics(text io.Reader) (map[string]float64, error) {
+	metrics, lines := map[string]float64{}, bufio.NewScanner(text)
 	for lines.Scan() {
 		if line := lines.Text(); !strings.HasPrefix(line, "#") && strings.Contains(line, " ") {
 			value, _ := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
