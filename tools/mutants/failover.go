@@ -170,6 +170,9 @@ var failoverMutants = []mutant{
 	{"a busy leader never leaves a slow machine", "TestABusyLeaderMovesOnlyToAQuickerMachine", []edit{
 		{"tuning/succession/succession.go", "table.machines.quicker(slot, me)", "false"},
 	}},
+	{"a leader whose machine has become slow waits for the next comparison", "TestABusyLeaderMovesOnlyToAQuickerMachine", []edit{
+		{"tuning/succession/succession.go", "(outdone || ", "(outdone && false || "},
+	}},
 	{"a busy leader returns to a slow machine", "TestABusyLeaderMovesOnlyToAQuickerMachine", []edit{
 		{"tuning/succession/succession.go", "table.machines.slower(s.preferred.Slot, s.Me.Slot)", "false"},
 	}},

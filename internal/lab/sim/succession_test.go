@@ -56,6 +56,12 @@ func TestABusyLeaderMovesOnlyToAQuickerMachine(t *testing.T) {
 			d.Load = quiet
 			w.Require("it leaves for that one", w.Within(8*second, d.leads))
 		})
+		variant(t, name+" once it has long been late", func(w *World) {
+			a, _ := on(w, 50*second, quiet, quiet)
+			w.Throughout(42*second, "it stays", a.leads)
+			a.Load = slow
+			w.Require("it leaves", w.Within(6*second, func() bool { return !a.leads() }))
+		})
 		variant(t, name+" for the preferred voter", func(w *World) {
 			w.Timing.Avoid = 10 * second
 			a, _ := on(w, 70*second, slow, quiet)

@@ -1,6 +1,9 @@
 package succession
 
-import "example.com/muster/internal/protocol/roster"
+import (
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/pace"
+)
 
 // A busy leader's own work delays its pings, and that work would follow leadership. So its pings always look worse than a
 // follower's, and cannot tell a slow machine from a quick one. The machines are therefore compared too, by how fast each
@@ -38,8 +41,12 @@ func (t *machineTable) enter(slot int, ping *Ping) {
 	*least, *most = machine{min(least.room, now.room), min(least.runs, now.runs)}, machine{max(most.room, now.room), max(most.runs, now.runs)}
 }
 
-// speed returns the share of full speed at which a machine would do the work.
-func (t *machineTable) speed(m machine) float64 { return m.runs * min(m.room/(bursts*t.work), 1) }
+// speed returns the share of full speed at which a machine would do the work. A lack of room counts twice,
+// since a leader that lacks it does less than it is asked to, and so the work is larger than it seems.
+func (t *machineTable) speed(m machine) float64 {
+	fits := min(m.room/(bursts*t.work), 1)
+	return m.runs * fits * fits
+}
 
 func (t *machineTable) worst(slot int) float64 { return t.speed(t.least[slot]) }
 func (t *machineTable) best(slot int) float64  { return t.speed(t.most[slot]) }
@@ -58,5 +65,17 @@ func (t *machineTable) quicker(other, leader int) bool {
 
 // slower reports whether another machine would do a busy leader's work more slowly. The pings of any other leader can tell.
 func (t *machineTable) slower(other, leader int) bool {
-	return t.reported(other, leader) && bursts*t.work >= 1 && slowerBy*t.worst(other) < t.best(leader)
+	return t.reported(other, leader) && t.isHeavy() && slowerBy*t.worst(other) < t.best(leader)
+}
+
+func (t *machineTable) isHeavy() bool { return bursts*t.work >= 1 }
+
+// outdo reports whether some machine, as it was measured, is much quicker than a busy leader's own has become.
+func (t *machineTable) outdo(leader int, now pace.Load) bool {
+	for other := range t.least {
+		if other != leader && t.reported(other, leader) && t.worst(other) > quickerBy*t.speed(machine{now.Room, 1 - now.Stolen}) {
+			return t.isHeavy()
+		}
+	}
+	return false
 }

@@ -130,12 +130,14 @@ func (s *Succession) comparisonTime() time.Duration { return 20 * s.Timing.Heart
 
 // compareIfSlow begins a comparison if rounds or heartbeats have been late. A round does not wait for a
 // follower whose packet is lost, as a client must, so the followers' answers that were held up count too.
+// Lateness that is no news still counts while the last comparison shows a quicker machine.
 func (s *Succession) compareIfSlow(heldUp time.Duration) {
 	if s.Now-s.suspicion.windowAt < s.comparisonTime() {
 		return
 	}
 	late := s.suspicion.endWindow(s.Now, lateness{s.Rounds.Lateness + s.Heartbeat.Lateness, heldUp})
-	if s.step == notComparing && s.suspicion.isNews(s.Now, late) {
+	outdone := late != lateness{} && s.Pinger.table.machines.outdo(s.Me.Slot, s.Load)
+	if s.step == notComparing && (outdone || s.suspicion.isNews(s.Now, late)) {
 		s.suspicion.compared(s.Now, late, s.Timing.Settle/2, s.Timing.Avoid)
 		s.measure(measuringSlow)
 	}
