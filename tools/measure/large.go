@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -16,6 +17,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/report"
 	"example.com/muster/internal/lab/rig"
 )
 
@@ -24,6 +26,8 @@ type largeCmd struct {
 	Rate     float64       `default:"32000" help:"Operations a second, throughout."`
 	Duration time.Duration `default:"60s" help:"Of the steady load."`
 	Pause    time.Duration `default:"30s" help:"How long that fault freezes a follower."`
+	Down     time.Duration `help:"How long the victims of the other faults stay down."`
+	Span     time.Duration `default:"15s" help:"Of each fault's load. It begins again, after a short gap, until the fault is over."`
 	bench.Load
 }
 
@@ -42,14 +46,17 @@ func (c *largeCmd) Run(l *lab) error {
 	for _, fault := range c.Faults {
 		peaks = l.watchPeaks()
 		var outcome string
-		l.loadUntilDone(b, c.Rate, func() { outcome = c.inflict(l, fault) })
-		fmt.Printf("%-7s %s; %s\n", fault, outcome, peaks())
+		var began, ready time.Time
+		r := l.loadUntilDone(b, c.Rate, c.Span, func() { outcome, began = c.inflict(l, fault); ready = time.Now() })
+		fmt.Printf("%-7s ready after %.1f s, %s; write p50/p99 before %.1f/%.1f ms, and meanwhile %.1f/%.1f; %s\n",
+			fault, ready.Sub(began).Seconds(), outcome, percentile(r, 50, r.Began, began), p99(r, r.Began, began),
+			percentile(r, 50, began, ready), p99(r, began, ready), peaks())
 	}
 	return l.printCheck(b)
 }
 
-// inflict returns once the victims are ready again, and says what that took.
-func (c *largeCmd) inflict(l *lab, fault string) string {
+// inflict returns once the victims are ready again. It says what that took, and when they began to return.
+func (c *largeCmd) inflict(l *lab, fault string) (outcome string, began time.Time) {
 	group := l.voters[0]
 	victims := l.Followers(group...)[:1]
 	switch fault {
@@ -57,9 +64,6 @@ func (c *largeCmd) inflict(l *lab, fault string) string {
 		victims = group[:3]
 	case "five":
 		victims = group
-	case "rebuild":
-		rig.Kill(victims...)
-		l.WipeDisks(victims...)
 	case "pause":
 		snapshots := func() int { return strings.Count(victims[0].Log(), "installed a snapshot") }
 		rig.Pause(victims...)
@@ -67,15 +71,34 @@ func (c *largeCmd) inflict(l *lab, fault string) string {
 		before, resumed := snapshots(), time.Now()
 		rig.Resume(victims...)
 		l.AwaitReady(victims...)
-		return fmt.Sprintf("ready after %.1f s and %d snapshots", time.Since(resumed).Seconds(), snapshots()-before)
+		return fmt.Sprintf("with %d snapshots", snapshots()-before), resumed
 	}
-	took := l.restart(victims)
+	rig.Kill(victims...)
+	if fault == "rebuild" {
+		l.WipeDisks(victims...)
+	}
+	l.sleep(c.Down)
+	began = time.Now()
+	l.restart(victims)
 	var read, wrote int64
 	for _, p := range victims {
 		r, w := transferred(group[p.Slot])
 		read, wrote = max(read, r), max(wrote, w)
 	}
-	return fmt.Sprintf("ready after %.1f s, having read %d and written %d MiB", took.Seconds(), read>>20, wrote>>20)
+	return fmt.Sprintf("having read %d and written %d MiB (%s)", read>>20, wrote>>20, phases(group[victims[0].Slot], began)), began
+}
+
+var phaseLine = regexp.MustCompile(`(?m)^time=(\S+) .*msg="?(claiming|started|installed|kept|seated)\b`)
+
+// phases lists the steps that a voter has logged since a time, and the seconds until each.
+func phases(p *rig.Process, since time.Time) string {
+	var steps []string
+	for _, line := range phaseLine.FindAllStringSubmatch(p.Log(), -1) {
+		if at, err := time.Parse(time.RFC3339, line[1]); err == nil && at.After(since) {
+			steps = append(steps, fmt.Sprintf("%s %.1f", line[2], at.Sub(since).Seconds()))
+		}
+	}
+	return strings.Join(steps, ", ")
 }
 
 // sumOf adds up a metric over the voters of group 0.
@@ -93,14 +116,16 @@ func (l *lab) sumOf(metric string) (sum int64) {
 	return sum
 }
 
-// loadUntilDone offers a load, a few seconds at a time, for as long as a script takes.
-func (l *lab) loadUntilDone(b *bench.Bench, rate float64, script func()) {
+// loadUntilDone offers a load, a span at a time, for as long as a script takes. It returns the result of the first span.
+func (l *lab) loadUntilDone(b *bench.Bench, rate float64, span time.Duration, script func()) (first *report.Result) {
 	done := make(chan struct{}, 1)
 	time.AfterFunc(2*warmup, func() { script(); done <- struct{}{} })
 	for len(done) == 0 {
-		_, err := b.Measure(l.Ctx, time.Now(), 0, []bench.Step{{Rate: rate, Length: 3 * warmup}})
+		r, err := b.Measure(l.Ctx, time.Now(), 0, slices.Repeat([]bench.Step{{Rate: rate, Length: tick}}, max(1, int(span/tick))))
 		l.Must(err)
+		first = cmp.Or(first, r)
 	}
+	return first
 }
 
 // transferred returns how many bytes a process has read and written, in files and sockets.
