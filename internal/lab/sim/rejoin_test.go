@@ -96,3 +96,44 @@ func TestAVoterThatIsSlowToRestartNeedsNoSnapshot(t *testing.T) {
 		})
 	}
 }
+
+// The preferred voter has stopped a moment after the other, and leads again by the time that one returns.
+func TestALeaderThatHasRestartedHasTheEntriesFromBeforeThat(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, e := serving(w)
+		e.Kill()
+		save(w, "without E")
+		w.Run(second)
+		restart(&a)
+		w.Await("it leads again", func() bool { return w.Leader() == a })
+		before := w.Count("raft: snapshot installed")
+		restart(&e)
+		seated(w, e)
+		w.Require("it caught up from the log", w.Count("raft: snapshot installed") == before)
+	})
+}
+
+func TestAQuietGroupsFollowersKeepWhatAMissingVoterLacks(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.AddWitnesses(2)
+		five := large(w)
+		w.Idle(time.Hour)
+		w.Run(second)
+		slots := slotsWithinReach(five[4:], five[:4])
+		kill(five...)
+		restartAll(five[:4])
+		seated(w, five[:4]...)
+		for range 2 {
+			w.Run(w.Timing.Retention + second)
+			save(w, string(w.newID()))
+		}
+		first := w.Leader()
+		first.Pause()
+		w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != first })
+		restartAll(five[4:])
+		none := watchCopies(w, inSlots(five, slots)...)
+		seated(w, five[4])
+		w.Require("nothing is copied", none())
+		first.Resume()
+	})
+}

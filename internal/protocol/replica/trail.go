@@ -51,6 +51,18 @@ func (t *Trail) since(id storage.EntryID) (_ []*pb.Entry, ok bool) {
 	return t.Entries[n:], true
 }
 
+// OfEra returns the entries that follow a founding and end with the one applied, and the entry before them. There may be none.
+func (t *Trail) OfEra(f roster.Founding, applied storage.EntryID) (after storage.EntryID, _ []*pb.Entry) {
+	after = t.After
+	if after.Index < f.Index {
+		after = storage.EntryID{Term: f.Era, Index: f.Index}
+	}
+	if entries, _ := t.since(after); len(entries) > 0 && IDOf(entries[len(entries)-1]) == applied {
+		return after, entries
+	}
+	return applied, nil
+}
+
 // EntriesSince returns those of a trail that follow a position, if it has passed through that. The foundings are its log's.
 // Within one founding, two logs that share an entry share all before it.
 func (t *Trail) EntriesSince(p history.Position, foundings []roster.Founding) (_ []*pb.Entry, ok bool) {

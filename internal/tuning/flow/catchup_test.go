@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -55,6 +56,20 @@ func TestACatchUpIsNotBlamedForAStrayBadMoment(t *testing.T) {
 			return 20 * time.Millisecond
 		}
 		return 2 * time.Millisecond
+	})
+	if sent < 7*mostGain {
+		t.Errorf("it has sent only %d MiB", sent>>20)
+	}
+}
+
+func TestACatchUpIsNotBlamedForARestlessMachine(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	var took, until time.Duration
+	_, sent := overLink(1<<30, func(now time.Duration) time.Duration {
+		if now >= until {
+			took, until = time.Duration(5+rng.IntN(20))*time.Millisecond, now+time.Duration(20+rng.IntN(100))*time.Millisecond
+		}
+		return took
 	})
 	if sent < 7*mostGain {
 		t.Errorf("it has sent only %d MiB", sent>>20)

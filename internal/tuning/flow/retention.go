@@ -40,33 +40,31 @@ func (r *Retention) Advance(cfg *Config, now time.Duration, index uint64, cut fu
 	cut()
 }
 
-// While a voter is missing, entries stay forMissing times as long, so that one which is restarting
-// needs no snapshot. They stay forMissingIfSmaller times as long if they are less to send than a snapshot,
-// by at least worthKeeping.
-const forMissing, forMissingIfSmaller, worthKeeping = 5, 40, 4 << 20
+// Entries stay for leastRetentions times Config.Retention, so that a voter which is restarting needs no snapshot.
+// They stay for mostRetentions if they are less to send than a snapshot, by at least worthKeeping.
+const leastRetentions, mostRetentions, worthKeeping = 5, 40, 4 << 20
 
-// Cut returns the index up to which entries can be dropped, or 0. Entries stay
-// for Config.Retention, or longer if a voter is missing, within the size limits. Those after
+// A larger state takes longer to copy and to load. So these fractions of a snapshot's size stay: of the entries that some
+// member lacks, and of those that only an older copy of a disk can lack. See journal/a-voters-return.md.
+const lackedShare, storedShare = 4, 32
+
+// Cut returns the index up to which entries can be dropped, or 0. The rule is the same in a follower, since any may
+// lead when a voter returns. Entries stay for some time, within the size limits. Those after
 // the index needed stay until they are twice the size of a snapshot, since a follower
 // that is being sent one needs all that is written meanwhile. But a follower that trails by minutes
 // is sent a small snapshot in place of entries that would take it many syncs, however few bytes they are.
-func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uint64, snapshotBytes int64) (cut uint64) {
+func (r *Retention) Cut(cfg *Config, now time.Duration, needed uint64, snapshotBytes int64) (cut uint64) {
 	for ; len(r.points) > 1; r.points = r.points[1:] {
-		p, limit := r.points[0], cfg.Retained
-		if missing { // a larger state takes longer to load
-			limit = max(limit, min(snapshotBytes/4, cfg.RetainedForCatchUp))
-		}
+		p, limit := r.points[0], max(cfg.Retained, min(snapshotBytes/lackedShare, cfg.RetainedForCatchUp))
 		if p.index <= r.StoredByAll {
-			limit = min(limit, cfg.Spare)
+			limit = min(cfg.Retained, max(cfg.Spare, snapshotBytes/storedShare))
 		}
-		size, keep := r.Applied-p.applied, cfg.Retention
-		if missing && size+worthKeeping <= snapshotBytes {
-			keep *= forMissingIfSmaller
-		} else if missing {
-			keep *= forMissing
+		size, keep := r.Applied-p.applied, leastRetentions*cfg.Retention
+		if size+worthKeeping <= snapshotBytes {
+			keep = mostRetentions * cfg.Retention
 		}
 		if p.index > needed {
-			if now-p.at >= forMissingIfSmaller*cfg.Retention && !r.Installing {
+			if now-p.at >= mostRetentions*cfg.Retention && !r.Installing {
 				// The follower trails by minutes, so a small snapshot serves it better, unless one sync would store the entries.
 				limit = min(limit, int64(cfg.Window))
 				if snapshotBytes <= worthKeeping && r.syncsAfter(cfg, p) > manySyncs {

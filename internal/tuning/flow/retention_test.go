@@ -17,7 +17,8 @@ func TestAMissingVotersEntriesStayWhileTheyAreSmallerThanASnapshot(t *testing.T)
 		perSecond     int64
 		seconds       uint64 // that stay
 	}{
-		{false, 34 * mib, mib, 3},
+		{false, 34 * mib, mib, 2},
+		{false, 1000 * mib, mib, 32},
 		{true, 34 * mib, mib, 31},
 		{true, 2 * mib, mib, 15},
 		{true, 1000 * mib, mib, 65},
@@ -29,7 +30,10 @@ func TestAMissingVotersEntriesStayWhileTheyAreSmallerThanASnapshot(t *testing.T)
 		for index := uint64(1); index <= last; index++ {
 			now := time.Duration(index) * time.Second
 			r.Applied += c.perSecond
-			r.Advance(cfg, now, index, func() { cut = max(cut, r.Cut(cfg, now, c.missing, index, c.snapshotBytes)) })
+			if !c.missing {
+				r.StoredByAll = index
+			}
+			r.Advance(cfg, now, index, func() { cut = max(cut, r.Cut(cfg, now, index, c.snapshotBytes)) })
 		}
 		if last-cut != c.seconds {
 			t.Errorf("%+v: %d seconds of entries stay", c, last-cut)
