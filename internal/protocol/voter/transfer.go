@@ -39,8 +39,9 @@ type transfer struct {
 	entries   []*pb.Entry
 	// founding marks one to a promiser. No later leader could take its place, since a promiser has no Raft node.
 	founding bool
-	// unacked are the chunks in flight, and next is the sequence after them.
+	// unacked are the chunks in flight, which have so many bytes, and next is the sequence after them.
 	unacked  []*message.Chunk
+	bytes    int
 	next     int
 	ended    bool // the last chunk has been made
 	account  flow.Account
@@ -53,8 +54,8 @@ type transfer struct {
 	timer    timers.Transfer
 }
 
-// transferWindow is about how many bytes may await their receipts.
-const transferWindow = 1 << 20
+// transferWindow is about how many bytes may await their receipts. Between busy machines a receipt can take 30 ms.
+const transferWindow = 4 << 20
 
 // begin sends the state as it is now.
 func (ts *transfers) begin(to roster.Incarnation) *transfer {
@@ -76,7 +77,7 @@ func (ts *transfers) begin(to roster.Incarnation) *transfer {
 func (ts *transfers) sendChunk(t *transfer, c *message.Chunk) {
 	c.Transfer, c.Sequence = t.id, t.next
 	t.unacked, t.next, t.ended = append(t.unacked, c), t.next+1, c.Last
-	t.probesBefore = t.probes
+	t.bytes, t.probesBefore = t.bytes+len(c.Data), t.probes
 	ts.sendTo(t.to, c)
 }
 
@@ -101,7 +102,7 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 		return true
 	}
 	size := budget.ChunkBytes(ts.clock.Now)
-	hasRoom := func() bool { return t.trail == nil && !t.ended && len(t.unacked)*size < transferWindow }
+	hasRoom := func() bool { return t.trail == nil && !t.ended && t.bytes < transferWindow }
 	budget.Send(ts.clock.Now, &t.account, hasRoom, func() int {
 		c := t.nextChunk(size)
 		ts.sendChunk(t, c)
@@ -146,7 +147,10 @@ func (ts *transfers) takeReceipt(t *transfer, r *message.Receipt) {
 	if r.Sequence >= t.unacked[0].Sequence {
 		ts.delivered++
 	}
-	t.unacked = slices.DeleteFunc(t.unacked, func(c *message.Chunk) bool { return c.Sequence <= r.Sequence })
+	for len(t.unacked) > 0 && t.unacked[0].Sequence <= r.Sequence {
+		t.bytes -= len(t.unacked[0].Data)
+		t.unacked[0], t.unacked = nil, t.unacked[1:]
+	}
 	t.answered = true
 	if t.trail != nil {
 		t.entries, _ = t.trail.EntriesSince(r.Holds, t.foundings)

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -62,16 +63,23 @@ func TestACatchUpIsNotBlamedForAStrayBadMoment(t *testing.T) {
 	}
 }
 
+// The round trips are like those on a virtual machine whose host steals a quarter of its time.
 func TestACatchUpIsNotBlamedForARestlessMachine(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 2))
-	var took, until time.Duration
-	_, sent := overLink(1<<30, func(now time.Duration) time.Duration {
-		if now >= until {
-			took, until = time.Duration(5+rng.IntN(20))*time.Millisecond, now+time.Duration(20+rng.IntN(100))*time.Millisecond
+	rng, cfg, s := rand.New(rand.NewPCG(1, 2)), &Config{Timing: timers.Default()}, newSpare()
+	const calm, windows, gain = 20, 1000, 1 << 20
+	var now time.Duration
+	var allowed int64
+	for window := range calm + windows {
+		took := time.Duration(15 * math.Exp(0.6*rng.NormFloat64()) * float64(time.Millisecond))
+		if window >= calm {
+			s.used, allowed = true, allowed+s.allows(gain, 0)
 		}
-		return took
-	})
-	if sent < 7*mostGain {
-		t.Errorf("it has sent only %d MiB", sent>>20)
+		for range windowSamples {
+			now += took
+			s.add(cfg, now, took)
+		}
+	}
+	if allowed < windows*gain*3/4 {
+		t.Errorf("it has had only %d%% of its gain", 100*allowed/(windows*gain))
 	}
 }
