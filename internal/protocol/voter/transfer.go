@@ -45,7 +45,9 @@ type transfer struct {
 	next     int
 	ended    bool // the last chunk has been made
 	account  flow.Account
-	sizeHint int // for the next chunk's buffer
+	// made are the view's next chunks. making is set while a Job makes more, and for good once they include the last.
+	made   [][]byte
+	making bool
 
 	// probes is the number of the last probe, and probesBefore that of the last one to precede a chunk.
 	probes, probesBefore int
@@ -56,6 +58,9 @@ type transfer struct {
 
 // transferWindow is about how many bytes may await their receipts. Between busy machines a receipt can take 30 ms.
 const transferWindow = 4 << 20
+
+// madeAtOnce is how many bytes of chunks one Job makes.
+const madeAtOnce = 2 << 20
 
 // begin sends the state as it is now.
 func (ts *transfers) begin(to roster.Incarnation) *transfer {
@@ -102,7 +107,8 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 		return true
 	}
 	size := budget.ChunkBytes(ts.clock.Now)
-	hasRoom := func() bool { return t.trail == nil && !t.ended && t.bytes < transferWindow }
+	ts.makeChunks(t, size)
+	hasRoom := func() bool { return len(t.entries)+len(t.made) > 0 && t.bytes < transferWindow }
 	budget.Send(ts.clock.Now, &t.account, hasRoom, func() int {
 		c := t.nextChunk(size)
 		ts.sendChunk(t, c)
@@ -123,10 +129,32 @@ func (t *transfer) nextChunk(size int) *message.Chunk {
 		data, t.entries = replica.NextEntries(t.entries, size)
 		return &message.Chunk{After: t.after, Data: data, Last: len(t.entries) == 0}
 	}
-	t.view.ChunkBytes = size
-	data = t.view.Next(make([]byte, 0, t.sizeHint))
-	t.sizeHint = len(data) + len(data)/64
+	data, t.made[0], t.made = t.made[0], nil, t.made[1:]
 	return &message.Chunk{Data: data, Last: data == nil}
+}
+
+// makeChunks has more of the view encoded, before the last have been sent. For a large state that takes seconds, so it is not done on the loop.
+func (ts *transfers) makeChunks(t *transfer, size int) {
+	if t.making || t.trail != nil || len(t.entries) > 0 || t.ended || len(t.made)*size >= 2*madeAtOnce {
+		return
+	}
+	var chunks [][]byte
+	job := &Job{node: ts.node, Background: true}
+	job.Run = func() error {
+		chunks = t.view.NextChunks(size, madeAtOnce)
+		return nil
+	}
+	job.then = func() {
+		t.made = append(t.made, chunks...)
+		t.making = len(chunks) == 0 || chunks[len(chunks)-1] == nil
+	}
+	t.making = true
+	if ts.isLarge() {
+		ts.out.Jobs = append(ts.out.Jobs, job)
+		return
+	}
+	must(job.Run())
+	job.then()
 }
 
 // acknowledge takes a receipt only from the transfer's receiver. A promiser has no incarnation yet,

@@ -83,12 +83,10 @@ const subscriptionsPerItem = 1 << 19
 // store goes on changing. Stores in the same state give the same chunks.
 // Its methods may be called on any goroutine.
 type View struct {
-	// ChunkBytes, if set, is about the size of the next chunks before they are compressed. It belongs to the caller of Next.
-	ChunkBytes int
-
 	mu            sync.Mutex
 	ended, closed bool
 	items         uint64
+	chunkBytes    int // about the size of the next chunks before they are compressed, if set
 
 	mayCompress    bool
 	compressor     *chunkCompressor // nil unless Compress has been called
@@ -189,6 +187,27 @@ func (s *Store) View() *View {
 func (v *View) Next(buf []byte) []byte {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	return v.next(buf)
+}
+
+// NextChunks returns about so many bytes of new chunks, each of about a size before it is compressed. A nil one follows the last.
+// It stops short of that if the view is closed, which may happen meanwhile.
+func (v *View) NextChunks(size, bytes int) (chunks [][]byte) {
+	var buf []byte
+	for more := true; more && bytes > 0; bytes -= len(buf) {
+		v.mu.Lock()
+		more = !v.closed
+		if more {
+			v.chunkBytes = size
+			buf = v.next(buf)
+			chunks, more = append(chunks, slices.Clone(buf)), buf != nil
+		}
+		v.mu.Unlock()
+	}
+	return chunks
+}
+
+func (v *View) next(buf []byte) []byte {
 	if v.ended {
 		return nil
 	}
@@ -209,7 +228,7 @@ func (v *View) fill(buf []byte) []byte {
 	if len(v.head) > 0 {
 		buf, v.head = append(buf, v.head[0]...), v.head[1:] // any but the last fills the chunk
 	}
-	for ; len(buf) < cmp.Or(v.ChunkBytes, chunkBytes) && !v.ended; v.items++ {
+	for ; len(buf) < cmp.Or(v.chunkBytes, chunkBytes) && !v.ended; v.items++ {
 		buf = v.appendItem(buf)
 	}
 	v.encoded += int64(len(buf))
