@@ -36,7 +36,10 @@ var largeMutants = []mutant{
 		{"tuning/flow/retention.go", "l.Checkpoint+snapshotBytes/2", "l.Checkpoint+3*snapshotBytes"},
 	}},
 	{"large: few entries kept for a missing voter", "TestALargeVoterIsKeptAQuarterOfItsSizeInEntries", []edit{
-		{"tuning/flow/retention.go", "min(snapshotBytes/4, ", "min(0, "},
+		{"tuning/flow/retention.go", "min(snapshotBytes/lackedShare, ", "min(0, "},
+	}},
+	{"large: Raft lacks the entries from before a restart", "TestALeaderThatHasRestartedHasTheEntriesFromBeforeThat", []edit{
+		{"protocol/replica/trail.go", "return after, entries", "return applied, nil"},
 	}},
 	{"large: a slow snapshot taken for a deadlock", "TestTheTimeToStoreASnapshotIsNotTakenForADeadlock", []edit{
 		{"protocol/voter/promise.go", "outage.VotingLength()", "outage.Length()"},
