@@ -40,11 +40,11 @@ type transfer struct {
 	// founding marks one to a promiser. No later leader could take its place, since a promiser has no Raft node.
 	founding bool
 	// unacked are the chunks in flight, which have so many bytes, and next is the sequence after them.
-	unacked  []*message.Chunk
-	bytes    int
-	next     int
-	ended    bool // the last chunk has been made
-	account  flow.Account
+	unacked []*message.Chunk
+	bytes   int
+	next    int
+	ended   bool // the last chunk has been made
+	account flow.Account
 	// made are the view's next chunks. making is set while a Job makes more, and for good once they include the last.
 	made   [][]byte
 	making bool

@@ -124,6 +124,22 @@ func TestClosedViewDoesNotPassForComplete(t *testing.T) {
 }
 
 // Whatever loads must also be usable, and survive another round.
+func TestChunksInBatchesEndWithNilOnlyIfTheyAreComplete(t *testing.T) {
+	s := everything(200, 100)
+	for _, closes := range []bool{false, true} {
+		v := s.View()
+		first := v.NextChunks(1<<10, 2<<10)
+		if closes {
+			v.Close()
+		}
+		all := slices.Concat(first, v.NextChunks(1<<10, 1<<30))
+		_, err := load(all...)
+		if ended := all[len(all)-1] == nil; len(first) != 2 || ended == closes || ended != (err == nil) {
+			t.Errorf("closed: %v. There are %d chunks and then %d more, which load with the error %v", closes, len(first), len(all)-len(first), err)
+		}
+	}
+}
+
 func FuzzLoader(f *testing.F) {
 	f.Add(snapshot(New()))
 	f.Add(snapshot(everything(5, 3)))
