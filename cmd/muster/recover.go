@@ -96,7 +96,11 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	}
 	if plan.Feasible()[0].Group.IsWitness() {
 		for _, g := range plan.Feasible() {
-			fmt.Printf("%s is recovered and serving.\n", admin.Title(g.Group.Number))
+			outcome := "is recovered and serving"
+			if g.CameBack {
+				outcome = g.WitnessOutcome()
+			}
+			fmt.Printf("%s %s.\n", admin.Title(g.Group.Number), outcome)
 		}
 		fmt.Printf("If a group stays latched, run `%s`.\n", client.Command("recover", "--all%s", c.salvagedFlags))
 	} else {

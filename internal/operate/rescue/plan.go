@@ -64,6 +64,8 @@ type GroupPlan struct {
 	InDoubt bool
 	// EndsErasUpTo may be set before a witness's recovery begins. It is as in [orders.Order].
 	EndsErasUpTo []uint64
+	// CameBack is set by a [Recovery] that is done, if the group serves without any of its orders, as when a cut has healed.
+	CameBack bool
 	// Attested means that it is not lossy, though it lacks a record, since three of its voters remember what they stored.
 	Attested bool
 	// MustBeDead is what the operator has to vouch for.

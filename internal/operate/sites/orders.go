@@ -102,23 +102,18 @@ func (o *Operator) recover(ctx context.Context, l *Layout, group int) error {
 	if err != nil {
 		return err
 	}
-	part, how := plan.Groups[0], " with its records"
-	switch {
-	case part.Obstacle != nil:
-		err = part.Obstacle
-	case part.InDoubt:
-		how = ", and its records are in doubt"
-	case part.Lossy:
-		how, err = " with no records", o.confirmed.checkWitness(l, part)
-	}
-	if err != nil {
-		return err
+	part := plan.Groups[0]
+	if part.Obstacle != nil {
+		return part.Obstacle
 	} else if part.Lossy && !part.InDoubt {
+		if err := o.confirmed.checkWitness(l, part); err != nil {
+			return err
+		}
 		part.EndsErasUpTo = o.confirmed.lastEras
 	}
 	if err := recovery.Recover(ctx, o.client, plan); err != nil {
 		return err
 	}
-	o.Report("%s has restarted%s", witness.GroupName(group), how)
+	o.Report("%s %s", witness.GroupName(group), part.WitnessOutcome())
 	return nil
 }
