@@ -14,10 +14,19 @@ import (
 // Run runs a subcommand of muster on this fleet, and returns all that it printed.
 // Any goroutine may call it, and the methods below that return an error.
 func (f *Fleet) Run(subcommand string, args ...string) (string, error) {
+	return f.runAt(localSpawner(), f.Config.Dir, subcommand, args)
+}
+
+// RunOn is Run for an operator with another folder, who sits at a host of the Network and so is on its side of a cut.
+func (f *Fleet) RunOn(host, dir, subcommand string, args ...string) (string, error) {
+	return f.runAt(f.Network.byIP[host].spawner, dir, subcommand, args)
+}
+
+func (f *Fleet) runAt(where spawner, dir, subcommand string, args []string) (string, error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), 2*f.Patience)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, f.Binary, append([]string{subcommand, "--dir", f.Config.Dir}, args...)...)
-	out, err := CombinedOutput(cmd)
+	cmd := exec.CommandContext(ctx, f.Binary, append([]string{subcommand, "--dir", dir}, args...)...)
+	out, err := where.run(cmd)
 	if err != nil {
 		err = fmt.Errorf("muster %s %q: %w\n%s", subcommand, args, err, out)
 	}

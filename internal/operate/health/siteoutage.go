@@ -5,6 +5,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/evidence"
 )
 
 // twoZoneOutage returns the one cause of an outage in a fleet of two zones, if that is the loss of either, or of the link between them.
@@ -15,6 +16,12 @@ func twoZoneOutage(c *admin.Client, r *Report) (p admin.Problem, silent string) 
 		return p, ""
 	}
 	p = admin.Problem{Group: admin.WholeFleet, Health: admin.Unavailable}
+	if slices.ContainsFunc(r.everyGroup(), func(g *admin.Group) bool { return !g.Health.Serving() && doubts(g, evidence.Forked) }) {
+		p.What = "The fleet has forked, as when " + x.First + " and " + x.Second + " have each gone on alone. Each may have saved writes that the other lacks"
+		p.Advice = "Choose a zone to keep, and switch the other's hosts off, as docs/operate/two-zones.md says. Then run, in the folder that lost the other:"
+		p.Command = c.Command("recover", "--all")
+		return p, ""
+	}
 	for _, zone := range []string{x.First, x.Second} {
 		if c.Config.Sites[zone] == fleet.Lost {
 			p.What, p.Advice = "Zone "+zone+" is lost, and not every group serves without it", "Start the other zone's hosts, and run:"
