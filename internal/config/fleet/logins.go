@@ -20,7 +20,7 @@ const (
 	// voterUser is any voter at any other. Its key is hints.key.
 	voterUser = users.ReservedPrefix + "voter"
 	// sweeperUser is a voter in its own group. Its key is the group's.
-	sweeperUser = users.ReservedPrefix + "sweeper"
+	sweeperUser = users.Sweeper
 	// metricsUser is the Prometheus of the Kubernetes manifests. Its key is hints.key.
 	metricsUser = users.ReservedPrefix + "metrics"
 	// operatorUser's password is a signature by operator.key, so voters cannot derive it.

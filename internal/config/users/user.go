@@ -22,6 +22,9 @@ import (
 // Default names the user that every fleet has. It may do everything.
 const Default = "default"
 
+// Sweeper is the built-in user as which a voter frees its group's unused aliases.
+const Sweeper = ReservedPrefix + "sweeper"
+
 // ReservedPrefix begins the names under which Muster's own parts log in.
 const ReservedPrefix = "muster."
 

@@ -68,7 +68,7 @@ func (c *Conn) sample(admission outcome, cmd *command, op *session.Op, hashSlot 
 		if sr := c.service.samplers[i].Load(); sr != nil && sr.wants(draw) {
 			sr.add(draw, Sample{
 				Key: string(cmd.firstKey(op)), HashSlot: hashSlot, Writes: op.Kind.Writes() && op.Kind != session.Watch,
-				User: c.user.Name, ClientName: c.name, Client: c.wire.RemoteAddr(),
+				User: c.sampledUser(), ClientName: c.name, Client: c.wire.RemoteAddr(),
 			})
 		}
 	}

@@ -3,9 +3,11 @@ package frontend
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/store/session"
 )
 
@@ -35,6 +37,16 @@ func TestEachCommandIsSampledOnceAndOnlyWhileSomeoneAsks(t *testing.T) {
 	}
 	if s.BeginSampling() != nil {
 		t.Error("there is no bound on samplers")
+	}
+}
+
+func TestASweeperThatNeedsNoPasswordIsNotSampledAsTheDefaultUser(t *testing.T) {
+	s, b := newService(1, Config{GroupOfProof: strconv.Atoi})
+	w, end := dial(s), s.BeginSampling()
+	w.send(slices.Concat(frame("CLIENT", "SWEEPER", "0"), frame("ALIAS.GET", "a")))
+	w.serve(b)
+	if samples, _ := end(); len(samples) != 1 || samples[0].User != users.Sweeper {
+		t.Errorf("the samples are %+v", samples)
 	}
 }
 

@@ -26,6 +26,14 @@ func (c *Conn) proveSweeper(call *resp.Call) {
 	c.replyOK(call)
 }
 
+// sampledUser is whose load a connection's commands are. Where no password is needed, a sweeper is logged in as anybody is.
+func (c *Conn) sampledUser() string {
+	if c.sweepsFor != nil && c.user.Name == users.Default {
+		return users.Sweeper
+	}
+	return c.user.Name
+}
+
 // confineSweeper fails a revocation by a voter's login, unless the alias is of the group that it has proved.
 func (c *Conn) confineSweeper(call *resp.Call) {
 	if call.Op.Kind != session.Revoke || c.user.May(users.Write) {

@@ -83,7 +83,7 @@ func (s *sweeper) dial(group int) (*redis.Client, error) {
 		PoolSize: maxConnections, MaxRetries: -1, DialerRetries: 1, DialTimeout: timeout, ReadTimeout: timeout,
 		ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
 		OnConnect: func(ctx context.Context, conn *redis.Conn) error {
-			if s.Proof == nil || login.User == "" {
+			if s.Proof == nil {
 				return nil
 			}
 			err := conn.Do(ctx, "CLIENT", "SWEEPER", s.Proof(group)).Err()
