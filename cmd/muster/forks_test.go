@@ -4,6 +4,7 @@ package main_test
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // printed returns the arguments of each command of one kind that some output offers.
@@ -49,6 +51,24 @@ func (f *movingFleet) salvageEach(out string) []string {
 		flags = append(flags, "--salvaged", args[3])
 	}
 	return flags
+}
+
+func TestSalvageOffersCommandsThatWorkForTwoErasInOneDirectory(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 1})
+	shared := f.EmptyDir()
+	for slot := range 2 {
+		f.AwaitCaughtUp(f.voters[0]...)
+		f.restart(func(p *rig.Process) {
+			if p.Slot == slot {
+				rigtest.Output(t, exec.Command("cp", "-aT", p.Data, shared))
+			}
+		}, 0)
+		f.awaitAll()
+	}
+	out, _ := f.Run("salvage", "--data", shared, "--to", filepath.Join(f.EmptyDir(), "both"))
+	if flags := f.salvageEach(out); len(flags) != 2+2*2 {
+		t.Errorf("it should offer two commands:\n%s", out)
+	}
 }
 
 func TestTheCommandsThatAForkOffersKeepTheChosenCopy(t *testing.T) {

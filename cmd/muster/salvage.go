@@ -19,6 +19,7 @@ type salvageCmd struct {
 	fleetFlag
 	destinationFlags
 	Data    []string      `sep:"none" placeholder:"PATH" help:"Read this data directory, as of a retired group, or an .aside folder in one, and need no fleet. It may be repeated. Without it, read every latched group's voters."`
+	Slot    *int          `placeholder:"N" help:"With --data, read only this slot's logs, where several voters have used one directory."`
 	Timeout time.Duration `default:"30m" help:"How long to wait for those voters (default: ${default})."`
 }
 
@@ -38,7 +39,9 @@ func (c *salvageCmd) Run(ctx context.Context) error {
 
 func (c *salvageCmd) save(ctx context.Context, options backups.BackupOptions) (*backup.Backup, error) {
 	if len(c.Data) > 0 {
-		return backups.SalvageDisks(ctx, printer(), c.Data, options) // whoever runs this can read those sessions already
+		return backups.SalvageDisks(ctx, printer(), c.Data, c.Slot, options) // whoever runs this can read those sessions already
+	} else if c.Slot != nil {
+		return nil, errors.New("--slot chooses among the logs in a directory, so use it with --data")
 	}
 	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, "salvage")
 	if err != nil {

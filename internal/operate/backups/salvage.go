@@ -60,13 +60,17 @@ func Salvage(ctx context.Context, c *admin.Client, o BackupOptions) (*backup.Bac
 }
 
 // SalvageDisks saves, for each group in some data directories, the longest log, if all are of one era. It needs no fleet, and writes nothing to those.
-// It says what it has left unread.
-func SalvageDisks(ctx context.Context, p admin.Printer, paths []string, o BackupOptions) (*backup.Backup, error) {
+// It says what it has left unread. Unless slot is nil, it reads only the logs of that slot.
+func SalvageDisks(ctx context.Context, p admin.Printer, paths []string, slot *int, o BackupOptions) (*backup.Backup, error) {
 	var logs []storedLog
 	for _, path := range paths {
 		found, err := logsIn(path)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		found = slices.DeleteFunc(found, func(l storedLog) bool { return slot != nil && l.Slot != *slot })
+		if len(found) == 0 {
+			return nil, fmt.Errorf("%s has no log of slot %d", path, *slot)
 		}
 		printUnread(p, path, found)
 		logs = append(logs, found...)
@@ -99,8 +103,16 @@ func SalvageDisks(ctx context.Context, p admin.Printer, paths []string, o Backup
 // errForked leaves the choice to a recover, which reads the records, and shows what each copy has.
 func errForked(logs []storedLog, group int) error {
 	var commands string
-	for i, l := range logs {
-		commands += fmt.Sprintf("\n  muster salvage --data %s --to FOLDER-%d", admin.ShellWord(l.path), i+1)
+	var sources [][2]string
+	for _, l := range logs {
+		source := [2]string{admin.ShellWord(l.path)}
+		if slices.ContainsFunc(logs, func(other storedLog) bool { return other.path == l.path && other.Slot != l.Slot }) {
+			source[1] = fmt.Sprint(" --slot ", l.Slot)
+		}
+		if !slices.Contains(sources, source) {
+			sources = append(sources, source)
+			commands += fmt.Sprintf("\n  muster salvage --data %s --to FOLDER-%d%s", source[0], len(sources), source[1])
+		}
 	}
 	return fmt.Errorf("no log of group %d on those disks is known to contain the others within one era, and a later era may be a trial's. "+
 		"Save each by itself, and give all the folders to `muster recover`:%s", group, commands)
