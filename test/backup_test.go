@@ -323,8 +323,8 @@ func TestABackupOutlastsFaultsAndDisturbsNoClient(t *testing.T) {
 		frozen := sender(1)
 		frozen.Pause()
 		second := s.Leader(s.voters[0]...)
-		if second == sender(0) { // an election has made them one
-			second = s.voters[0][s.Config.Preference(0)[0]]
+		if second == sender(0) { // if it led when the backup chose, the next least preferred sends
+			second = s.voters[0][s.Config.Preference(0)[fleet.Slots-2]]
 		}
 		s.restart(sender(0), second)
 		backup.await("Backed up")

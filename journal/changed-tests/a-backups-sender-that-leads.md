@@ -7,3 +7,5 @@ In that case it now restarts the sender and the preferred voter, so two are stil
 A model that did not write the change read it, and ran nothing. It found the test as strict as before: two different voters are killed, and one is the leader.
 **The account holds only if the election came after the backup had chosen its sender.** The test takes the least preferred voter for the sender, but `backupRun.sources` puts followers first. If that voter led already, the next least preferred sends, and the test does not kill it.
 Such a run passes without losing group 0's sender. Killing `Preference(0)[fleet.Slots-2]` in place of the preferred voter would cover both orders.
+
+The test now does that.
