@@ -8,8 +8,9 @@
 
 **Fix.** An heir whose claims go unanswered asks for the voters' rosters. Letting it survey would also have let it latch, and call a roll.
 
-**Left.** If every voter's name leads to a copy, no roster comes, and the heir still waits. That was one seed in 3,000 (902465).
+**If every name leads to a copy,** no roster comes. That was one seed in 3,000 (902465). So the heir marks its request, and a claimant answers one with the processes that it knows. Those are only places to look, and no evidence.
+Claimants could have answered every request, but members and refused copies ask too, and have no use for it.
 
 **Cost.** One more message with each claim, after ten seconds with no ruling.
 
-**Tests.** `TestAnHeirFindsALeaderWhoseNameLeadsToACopy` and `TestRandomWithHeirs`.
+**Tests.** `TestAnHeirFindsALeaderWhoseNameLeadsToACopy`, `TestAnHeirFindsALeaderIfEveryNameLeadsToACopy` and `TestRandomWithHeirs`.

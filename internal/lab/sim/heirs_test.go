@@ -48,6 +48,17 @@ func TestAnHeirFindsALeaderWhoseNameLeadsToACopy(t *testing.T) {
 	})
 }
 
+func TestAnHeirFindsALeaderIfEveryNameLeadsToACopy(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		for _, p := range []*Process{a, c, d, e} {
+			w.Await("the copy is refused", w.Start(p.Namesake(p.Dir.Copy())).Is(voter.Refused))
+		}
+		b.Vanish()
+		seated(w, startHeir(w, b))
+	})
+}
+
 // With the heir, three slots would lack the write: its own, and the two that are restored.
 func TestAnHeirIsNoSlotOfARollCallUntilItIsAdmitted(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -15,10 +15,12 @@ type reports struct {
 }
 
 // request asks everyone for their roster. Whoever was not believed will speak again, so it is not repeated.
-func (rs *reports) request() {
+func (rs *reports) request() { rs.ask(&message.RosterRequest{}) }
+
+func (rs *reports) ask(question *message.RosterRequest) {
 	if rs.nextRequest.Over() {
 		rs.nextRequest = rs.clock.NextRosterRequest()
-		rs.tellEveryone(&message.RosterRequest{})
+		rs.tellEveryone(question)
 	}
 }
 
