@@ -153,6 +153,7 @@ func (c *conn) sendBatch(mayWait bool, grace time.Duration) (next remainder) {
 	var writeErr error
 	if len(*batch) > 0 {
 		_, writeErr = c.socket.Write(*batch)
+		c.socket.bytes.Add(int64(len(*batch)))
 	}
 	idleBatches.Put(batch)
 	all, err := coalesce.Flush(c.socket.raw(), mayWait)

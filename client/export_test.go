@@ -6,6 +6,7 @@ import (
 	"time"
 	"unique"
 
+	"example.com/muster/internal/config/tlswear"
 	"example.com/muster/internal/serve/replies"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -38,6 +39,16 @@ func (c *Client) Spares(key string) []string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return slices.DeleteFunc(g.route.followers(), func(addr string) bool { return !g.hasSpare(addr) })
+}
+
+// Wear acts as if the connection to this key's group had carried all but one byte of what it may. It reports whether that is still in use.
+func (c *Client) Wear(key string) (inUse func() bool) {
+	g := c.groupOf([]byte(key))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	worn := g.conn
+	worn.socket.bytes.Store(tlswear.Limit - 1)
+	return func() bool { return worn.ctx.Err() == nil }
 }
 
 // Reload fetches the map as if the leader of this key's group had shown it to be out of date.

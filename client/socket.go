@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
@@ -33,6 +34,7 @@ type socket struct {
 	taken    int     // bytes at the start of in
 	client   *Client // is told what the voter says of the login
 	loggedIn bool
+	bytes    atomic.Int64 // of commands and replies; see wear.go
 
 	posted  []byte                                // commands for the next exchange
 	awaited []func(reply []byte, err error) error // one for each: what to do with its reply
@@ -214,6 +216,7 @@ func (s *socket) fill() error {
 	s.taken = 0
 	n, err := s.Read(s.in[len(s.in):cap(s.in)])
 	s.in = s.in[:len(s.in)+n]
+	s.bytes.Add(int64(n))
 	if n > 0 {
 		return nil // an error will come again
 	}

@@ -108,6 +108,7 @@ func (g *group) inspect(expire bool) (down bool) {
 		g.suspect()
 	}
 	g.considerDetour()
+	g.renewIfWorn(now)
 	g.share.stalled.Store(l.late())
 	if expire {
 		g.expire(now)

@@ -1,4 +1,4 @@
-# A worn link between voters is replaced, since Go changes no TLS key
+# A worn link is replaced, since Go changes no TLS key
 <!-- topic: users -->
 
 ## The problem
@@ -11,9 +11,12 @@ The margin shrinks with the square of the traffic, so after 100 TB it is about 2
 | close a worn connection | A peer takes a hang-up for a sign of death, and a client loses its replies |
 | **dial a second link, and then send on that** | Chosen for a group's own links. Each side already keeps several to one process, so an older build needs no change |
 
-**Not done.** Links to witnesses and clients' connections are not renewed, since neither can have a second beside it today. `SECURITY.md` says so.
+**Witnesses and clients.** Both turned out to allow a second beside the first already. A data voter keeps the newer of two links to one witness's process, and sends it what is unanswered. The Go client replaces a connection as it does a splice, so the calls in flight get their replies on the old one.
+Each counts the bytes of both directions, so only the dialler needs to change. That costs the client two atomic additions a round trip.
 
-**Test.** `TestAWornLinkIsReplacedWithNoHangUp`.
+**Not done.** A voter cannot renew another library's connection without closing it. `SECURITY.md` says so.
+
+**Tests.** `TestAWornLinkIsReplacedWithNoHangUp`, `TestAWornLinkToAWitnessIsReplaced` and `TestAWornConnectionIsReplacedUnderLoad`.
 
 ## Two other findings of the same reading
 Both were left as they are.

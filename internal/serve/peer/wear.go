@@ -2,13 +2,12 @@ package peer
 
 import (
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/tlswear"
 	"example.com/muster/internal/protocol/roster"
 )
 
-// crypto/tls never changes a connection's keys unasked, and RFC 8446 advises at most about 390 GB under one key of AES-GCM.
-// So whoever has sent wornAfter bytes on a link dials another, and uses the worn one only until that is open. It
-// closes nothing, so no message is lost and nobody is suspected. Worn links count as callers, which bounds them.
-const wornAfter = 256 << 30
+// A worn link is replaced, and not closed, so no message is lost and nobody is suspected. Worn links count as callers, which bounds them.
+const wornAfter = tlswear.Limit
 
 func (l *link) isWorn() bool { return l.sent >= wornAfter }
 

@@ -143,7 +143,9 @@ func (h *hub) tend() {
 	h.side.wanted(func(hostPort string, urgent bool) { wanted[hostPort] = wanted[hostPort] || urgent })
 	delete(wanted, "")
 	for _, l := range h.links {
-		delete(wanted, l.dialed)
+		if !l.isWorn() {
+			delete(wanted, l.dialed)
+		}
 	}
 	maps.DeleteFunc(h.dials, func(_ string, d *dial) bool { return !d.running && now > d.ended+2*longestPause })
 	for hostPort, urgent := range wanted {

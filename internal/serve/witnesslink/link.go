@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/tlswear"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/loop"
 	"example.com/muster/internal/serve/peer"
@@ -76,6 +77,7 @@ type link struct {
 	cert   *x509.Certificate
 	dialed string // empty if the other side dialled
 	dead   bool
+	bytes  int64 // sent and received
 
 	said       Whereabouts   // by a witness's process, or a stray
 	unanswered int           // of a data voter's requests
@@ -88,8 +90,21 @@ func (l *link) send(kind byte, encode func([]byte) []byte) bool {
 		return false
 	}
 	out := l.conn.Output()
+	before := len(*out)
 	*out = peer.AppendFrame(*out, func(buf []byte) []byte { return encode(append(buf, kind)) })
+	l.wear(len(*out) - before)
 	return true
+}
+
+// isWorn has a data voter dial another link to the same process, which then takes this one's place.
+func (l *link) isWorn() bool { return l.bytes >= tlswear.Limit }
+
+func (l *link) wear(bytes int) {
+	was := l.isWorn()
+	l.bytes += int64(bytes)
+	if l.isWorn() != was {
+		l.hub.tendBy(0)
+	}
 }
 
 // Received implements loop.Handler.
@@ -98,6 +113,7 @@ func (l *link) Received(data []byte) (consumed int) {
 		frame, rest, err := peer.CutFrame(data[consumed:])
 		switch {
 		case len(frame) > 0:
+			l.wear(len(data) - consumed - len(rest))
 			err = l.hub.side.received(l, frame[0], frame[1:])
 		case err == nil && frame == nil && len(rest) <= maxFrame:
 			return consumed
