@@ -221,7 +221,7 @@ and for [each series of runs](runs).
 - [witnesses](witnesses.md): Witnesses: the record, and how they run
 
 ## Users
-- [tls-keys](tls-keys.md): A worn link between voters is replaced, since Go changes no TLS key
+- [tls-keys](tls-keys.md): A worn link is replaced, since Go changes no TLS key
 
 ## Users and keys
 - [credential-files](credential-files.md): Credentials follow their files

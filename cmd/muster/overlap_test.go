@@ -121,6 +121,16 @@ func TestARepairOfAliasesThatWaitsForADeadGroupGivesWay(t *testing.T) {
 	must(t, command.Wait())
 }
 
+func TestAShrinkEndsThoughItsEmptiedGroupHasLatched(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	shrink := startDaemon(t, f.Fleet, "resize", "--dir", f.Config.Dir, "--groups", "1", "--linger", "1h")
+	shrink.await("are empty")
+	must(t, shrink.Process.Kill())
+	_ = shrink.Wait() // it has been killed
+	f.latchAndWait(1, len(f.voters[1]))
+	wantText(t, f.MustRun("resize", "--groups", "1", "--linger", "0s"), "Done")
+}
+
 // stopARepair returns a fleet in which every group serves, and a repair of aliases has stopped.
 func stopARepair(t *testing.T) *rig.Fleet {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
@@ -136,6 +146,14 @@ func stopARepair(t *testing.T) *rig.Fleet {
 func TestTheOperatorsPodResumesARepairOfAliases(t *testing.T) {
 	f := stopARepair(t)
 	awaitStatus(f, "Commands on aliases are refused")
+	pod := startDaemon(t, f, "page", "--dir", f.Config.Dir, "--resume-repairs", "--port", strconv.Itoa(rigtest.Ports(t, 1)))
+	pod.await("Every alias is on one session")
+	f.MustRun("status", "--wait", f.Patience.String())
+}
+
+func TestANewOperatorsPodResumesTheRepairOfTheOneBefore(t *testing.T) {
+	f := stopARepair(t)
+	must(t, f.Config.ForgetRepairOwed())
 	pod := startDaemon(t, f, "page", "--dir", f.Config.Dir, "--resume-repairs", "--port", strconv.Itoa(rigtest.Ports(t, 1)))
 	pod.await("Every alias is on one session")
 	f.MustRun("status", "--wait", f.Patience.String())

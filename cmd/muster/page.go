@@ -47,7 +47,7 @@ func (c *pageCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%w: choose another --port", err)
 	}
 	if c.ResumeRepairs {
-		go aliasRepair(f, time.Minute).KeepResuming(ctx, func(err error) { slog.Warn("the aliases have not been repaired", "error", err) })
+		go aliasRepair(f, time.Minute).KeepResuming(ctx, true, func(err error) { slog.Warn("the aliases have not been repaired", "error", err) })
 	}
 	var p page.Page
 	defer serveBeside(listener, web.Config{Handler: p.Handler(), Log: slog.Default()})()

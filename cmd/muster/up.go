@@ -79,7 +79,7 @@ func (c *upCmd) supervise(ctx context.Context, f *fleet.Config, voters int) erro
 	ctx, stop := signal.NotifyContext(ctx, restartSignal)
 	defer stop()
 	go here.follow(ctx, changes, stop)
-	go aliasRepair(f, time.Minute).KeepResuming(ctx, func(err error) { say("the aliases have not been repaired: %v", err) })
+	go aliasRepair(f, time.Minute).KeepResuming(ctx, false, func(err error) { say("the aliases have not been repaired: %v", err) })
 	if c.Host != "" {
 		go here.fetch(ctx)
 	}

@@ -16,7 +16,7 @@ It was not tried. It would leave every new alias refused, and a mistake in it wo
 **Fix, for the step that an operator had to remember.** A repair that stops leaves a note in its folder. That folder's `muster up` looks for the note every two seconds, and resumes the repair once every group serves. A `recover` of the other group always did.
 Polling the fleet without a note was rejected, since every `up` would then ask 2,000 voters for ever. Having `recover` wait was rejected too, since a script that recovers two groups in turn would never reach the second.
 
-On Kubernetes the operator's pod does the same (`TestTheOperatorsPodResumesARepairOfAliases`). That has not been run on a cluster.
+On Kubernetes the operator's pod does the same (`TestTheOperatorsPodResumesARepairOfAliases`). A new pod lacks the note, so it asks the fleet once whether a group is closed to aliases (`TestANewOperatorsPodResumesTheRepairOfTheOneBefore`). Asking for ever would repeat a repair that only `--take` can end. Neither has been run on a cluster.
 
 **Left.** Where neither runs in the operator's folder, an operator still runs the command that `muster status` names. A leader cannot do it, because the repair's calls need the operator's key.
 

@@ -20,7 +20,7 @@ func showsOpenBug(t *testing.T, symptom string, script func(*World) bool) {
 	openbug.Shows(t, seen, "%s", symptom)
 }
 
-// showsLimit is showsOpenBug for an entry of docs/limits.md, whose symptom is required.
+// showsLimit is showsOpenBug for a symptom that is meant to stay, as those of docs/limits.md are.
 func showsLimit(t *testing.T, symptom string, script func(*World) bool) {
 	t.Helper()
 	t.Parallel()
