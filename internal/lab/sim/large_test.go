@@ -339,3 +339,23 @@ func TestOneOrderRecoversALargeGroupThatIsSlowToLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoterThatHasRestartedStillAllowsForCompressionInItsLog(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
+		const sessions, each = 128, 2 << 10
+		w.Limits.Large, w.Limits.Checkpoint, w.SegmentBytes = 0, 8*each, 4*each
+		_, b, _, _, _ := idling(w)
+		rewrite := func(count int) {
+			for i := range count {
+				w.Do(session.Op{Kind: session.Set, Key: []byte{'b', byte(i % sessions)}, Value: slices.Repeat(w.noise(each), 8)})
+			}
+		}
+		rewrite(sessions)
+		restart(&b)
+		seated(w, b)
+		rewrite(sessions / 4)
+		w.Run(second)
+		w.Require("it has written a snapshot", b.voter.Counters().Checkpoints > 0)
+	})
+}

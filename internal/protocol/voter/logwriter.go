@@ -48,7 +48,7 @@ type logWriter struct {
 	durable, found storage.EntryID
 	// savedWork is the sessions' HiddenWork when a snapshot was last taken for the disk.
 	savedWork int64
-	// shrinkage is that of the last snapshot that it has written, or 1.
+	// shrinkage is that of the last snapshot that it has written, or 1. A log that it has kept gives a bound, since that holds the state too.
 	shrinkage float64
 	// overrun is how much has been appended while the present background maintenance has run.
 	overrun int64
@@ -252,6 +252,7 @@ func (w *logWriter) flush(maintaining bool) {
 		if kept {
 			w.log.Info("kept the log that was here", "bytes", batch.source.Bytes)
 			w.kept, w.savedWork = true, 0
+			w.shrinkage = min(float64(batch.source.Bytes)/float64(w.Sessions.Bytes()+1), 1)
 		}
 		w.timer.Ended(batch.snapshot != nil)
 		w.written(&batch)
