@@ -41,6 +41,12 @@ var largeMutants = []mutant{
 	{"large: Raft lacks the entries from before a restart", "TestALeaderThatHasRestartedHasTheEntriesFromBeforeThat", []edit{
 		{"protocol/replica/trail.go", "return after, entries", "return applied, nil"},
 	}},
+	{"large: a cached file is not read back", "store/storage.TestAFileIsReadBackOnlyIfTheScanMayHaveReadThePageCache", []edit{
+		{"store/storage/subdir.go", "r.cold = file.IsCold()", "r.cold = file != nil"},
+	}},
+	{"large: a kept log says nothing of compression", "TestAVoterThatHasRestartedStillAllowsForCompressionInItsLog", []edit{
+		{"protocol/voter/logwriter.go", "min(float64(batch.source.Bytes)/", "max(float64(batch.source.Bytes)/"},
+	}},
 	{"large: a slow snapshot taken for a deadlock", "TestTheTimeToStoreASnapshotIsNotTakenForADeadlock", []edit{
 		{"protocol/voter/promise.go", "outage.VotingLength()", "outage.Length()"},
 	}},

@@ -311,6 +311,13 @@ func (f *file) Uncache() error {
 	return nil
 }
 
+// IsCold takes the page cache to hold only what the device lacks.
+func (f *file) IsCold() bool {
+	f.mount.disk.mu.Lock()
+	defer f.mount.disk.mu.Unlock()
+	return len(f.node.writes) == 0 && !f.node.onlyCached
+}
+
 func (f *file) Stat() (info storage.Info, err error) {
 	err = f.do(Stat, f.path, func() error {
 		info = f.node.info()

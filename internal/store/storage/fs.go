@@ -62,6 +62,8 @@ type File interface {
 	// Uncache has later reads of what has been synced, or has failed to be, come from the device.
 	// Those through this handle ask it for no more than they read.
 	Uncache() error
+	// IsCold reports whether none of the file is in the page cache, so that all that is read from now on is what the device has.
+	IsCold() bool
 	Stat() (Info, error)
 	Close()
 }

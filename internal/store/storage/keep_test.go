@@ -348,6 +348,41 @@ func TestAFileThatIsOnlyInThePageCacheIsNotKept(t *testing.T) {
 	expect(t, open(disk, "data", 1000), w.saved)
 }
 
+func TestAFileIsReadBackOnlyIfTheScanMayHaveReadThePageCache(t *testing.T) {
+	for _, onlyCached := range []bool{false, true} {
+		disk := memfs.New()
+		w := populate(t, open(disk, "data", 1))
+		w.close()
+		for _, path := range disk.Files("data") {
+			if onlyCached && strings.HasSuffix(path, ".snapshot") {
+				check(t, disk.FailWriteback(path))
+			}
+		}
+		readsBack := false
+		w.dir = open(disk.Mount(func(op memfs.Op, path string) error {
+			readsBack = readsBack || op == memfs.Read && strings.HasSuffix(path, ".snapshot.new")
+			return nil
+		}), "data", 2)
+		check(t, w.run(w.begin))
+		err := w.keepFound(must(w.dir.Rescan(&storage.ScanCache{NewSink: newSink})).Log)
+		if readsBack != onlyCached || (err != nil) != onlyCached {
+			t.Errorf("its snapshot is only cached: %v. It is read back: %v. Keeping it gave %v", onlyCached, readsBack, err)
+		}
+	}
+}
+
+func TestARealFileIsColdOnlyWhileNoneOfItIsCached(t *testing.T) {
+	folder := must(storage.OS.Open(t.TempDir()))
+	defer folder.Close()
+	file := must(folder.Create("file"))
+	defer file.Close()
+	must(file.WriteAt([]byte("after a hole, which is not cached"), 1<<20))
+	check(t, file.Sync())
+	if file.IsCold() {
+		t.Error("it is cold, though its last page has just been written")
+	}
+}
+
 // A choosySink refuses chunks or records before it is given them.
 type choosySink struct {
 	storage.Sink

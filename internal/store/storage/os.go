@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -178,6 +179,22 @@ func (f osFile) Sync() error {
 func (f osFile) Uncache() error {
 	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) // it only costs time
 	return call("fadvise", f.Name(), func() error { return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) })
+}
+
+// IsCold maps the file only to ask about its pages. To a process that may not write the file, Linux says that all are cached.
+func (f osFile) IsCold() bool {
+	info, err := f.Stat()
+	if err != nil {
+		return false
+	}
+	mapped, err := unix.Mmap(int(f.Fd()), 0, int(info.Size), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = unix.Munmap(mapped) }()
+	pages := make([]byte, (len(mapped)-1)/os.Getpagesize()+1)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), uintptr(len(mapped)), uintptr(unsafe.Pointer(&pages[0])))
+	return errno == 0 && !slices.ContainsFunc(pages, func(page byte) bool { return page&1 != 0 })
 }
 
 // zeros is small because the page cache may keep each write as one large page, and would then

@@ -15,6 +15,8 @@ type subdir struct {
 	secret uint64 // known after readManifest
 	salts  salts  // known after readSalts
 	opened []*frameReader
+	// notesCold has each file of a log asked whether it is cached, before it is read.
+	notesCold bool
 }
 
 func (d *Dir) openSubdir(root Folder, name string) (*subdir, error) {
@@ -51,6 +53,9 @@ func (s *subdir) openLogFile(name fileName) (*frameReader, error) {
 		salt = name.salt(s.secret)
 	}
 	r.salt = salt
+	if file, ok := r.file.(File); ok && s.notesCold {
+		r.cold = file.IsCold()
+	}
 	return r, nil
 }
 
