@@ -79,9 +79,9 @@ func (r *reservation) lacksToken() bool { return r.token == "" }
 // call returns one that makes the reservation.
 func (r *reservation) call() *call {
 	if r.isLookup {
-		return newCall([]any{"LOOKUP.RESERVE", r.lookup.value, r.lookup.name, r.key})
+		return newCall([]any{"LOOKUP.RESERVE", r.lookup.value, r.lookup.name, r.key}).prepare(r.key)
 	}
-	return newCall([]any{"ALIAS.RESERVE", r.alias, r.key})
+	return newCall([]any{"ALIAS.RESERVE", r.alias, r.key}).prepare(r.key)
 }
 
 // askFor makes one request for a reservation.

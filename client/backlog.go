@@ -17,9 +17,11 @@ const (
 	newWithin = 100 * time.Millisecond
 )
 
-// isOld is never true of the client's own questions, for which others wait, or of writes that must keep their order to be of use.
-func (c *call) isOld(now time.Duration) bool {
-	return now-c.began > oldAfter && c.effect != judging && c.link == nil && c.terms.class != PriorityEmergency
+func (c *call) isOld(now time.Duration) bool { return now-c.began > oldAfter && c.mayBePassed() }
+
+// mayBePassed is never true of the client's own questions, for which others wait, or of writes that must keep their order to be of use.
+func (c *call) mayBePassed() bool {
+	return c.effect != judging && c.link == nil && c.terms.class != PriorityEmergency
 }
 
 // A backlog is a connection's part in this. The group's mutex guards it.

@@ -32,6 +32,8 @@ type call struct {
 	expires time.Duration
 	aging   aging // suspend.go
 	terms   terms // terms.go
+	// preparation is set in a reservation. See begun.go.
+	preparation preparation
 	// doubtedIn is the continuity of a lasting write's last attempt that may have been applied. See doubt.go.
 	doubtedIn continuity
 	ownID     ownID
@@ -141,7 +143,10 @@ func (c *call) finish(reply []byte, err error) {
 	}
 	c.reply, c.err = reply, err
 	claimed := c.claim()
-	if claimed {
+	if claimed && err == errHeldBack {
+		c.flight.client.givenUp.add(c.flight)
+		return
+	} else if claimed {
 		go c.flight.carryOn(true)
 	}
 	c.done <- struct{}{}

@@ -108,6 +108,7 @@ type Client struct {
 	hadDoubts atomic.Bool
 	losses    losses
 	admission admission
+	givenUp   givenUp
 
 	names *names // nil if the program has its own Dialer
 	// serverName is the one in the first voter's certificate, once there has been one.

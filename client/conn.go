@@ -64,6 +64,8 @@ type conn struct {
 	spacing  spacing       // see spacing.go
 	deadline deadline      // see deadline.go
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
+	// answerTimes: see timeleft.go.
+	answerTimes answerTimes
 	// lostSince says whether the group may have lost IDs since each of some other continuities. See doubt.go.
 	lostSince map[doubt]bool
 	inNoEra   bool // its voter was, when it gave the continuity
@@ -205,6 +207,10 @@ func (c *conn) nextBatch(batch []byte, grace time.Duration) ([]byte, remainder) 
 			call.finish(nil, errNoAnswer)
 			continue
 		}
+		if c.lacksTime(call, now) {
+			call.finish(nil, errHeldBack)
+			continue
+		}
 		if err := c.withhold(call); err != nil {
 			call.finish(nil, err)
 			continue
@@ -319,8 +325,10 @@ func (c *conn) match(arrivals []arrival, now time.Duration) {
 			c.spacing.noteAnswer(now - a.call.sentAt)
 			if verdict == answered && a.call.effect != judging {
 				c.backlog.noteAnswer(now-a.call.sentAt, g.throttles.waiting() > 0)
+				c.answerTimes.noteAnswer(now - a.call.sentAt)
 			}
 		}
+		c.answerTimes.noteReply(a.call, now)
 		c.countReply(a.call, verdict, a.err, now)
 		heard = heard || verdict == answered && a.call.effect != judging
 		if verdict == answered && a.call.effect.writes() && a.written != nil && !a.call.acknowledges && !a.performedNothing() {

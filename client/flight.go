@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
@@ -87,11 +88,39 @@ func (f *flight) queue() bool {
 	return true
 }
 
-// land settles a flight that has been claimed, and has been answered.
+// land settles a flight that has been claimed, and has been answered or given up.
 func (f *flight) land(t *turn) {
 	f.client.admission.release(&f.group.share)
-	f.client.settle(f.ctx, &f.course, f.call.reply, true, f.call.err, false)
+	f.client.settle(f.ctx, &f.course, f.call.reply, f.call.sent, f.call.err, false)
 	f.arrive(t)
+}
+
+// givenUp has the flights that were held back for too long, and have been claimed. An overload ends most calls
+// so, and a goroutine for each would cost more than a call that is served.
+type givenUp struct {
+	mu      sync.Mutex // may be taken while a group's is held
+	flights []*flight
+}
+
+func (u *givenUp) add(f *flight) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.flights = append(u.flights, f)
+	if len(u.flights) == 1 {
+		go u.land()
+	}
+}
+
+func (u *givenUp) land() {
+	u.mu.Lock()
+	flights := u.flights
+	u.flights = nil
+	u.mu.Unlock()
+	t := &turn{readAt: time.Now()}
+	for _, f := range flights {
+		f.land(t)
+	}
+	t.unsent.send(0)
 }
 
 // mayRepeatAtOnce reports whether a reply calls for another attempt in the same group, which that group will pace.

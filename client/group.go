@@ -33,6 +33,8 @@ type group struct {
 	lastLeader atomic.Pointer[string]
 	listeners  listeners // notice.go
 	hearing    hearing   // silence.go
+	// shedAt is when it last refused a call for lack of room, as a reading of clock, or zero.
+	shedAt atomic.Int64
 
 	mu        sync.Mutex
 	queue     callList
@@ -114,6 +116,7 @@ func (g *group) enqueue(ctx context.Context, c *call) error {
 	if g.conn != nil && c.isHurried() {
 		g.conn.spacing.hurried = true
 	}
+	g.promote(c)
 	switch t := &g.throttles[c.terms.class]; {
 	case t.held.len > 0:
 		t.held.push(c) // which wakes nobody

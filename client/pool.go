@@ -72,7 +72,9 @@ func (t Taken) reservation() *reservation {
 // Take reserves a free value for the session with this key. The error is [ErrPoolEmpty] if there is none, and ErrNotFound if there is no such pool.
 func (p Pool) Take(ctx context.Context, key string) (Taken, error) {
 	// A take whose outcome is unknown needs no settling, since its value goes back.
-	reply, err := p.client.do(ctx, minor, "POOL.TAKE", p.name, key, "ID", rand.Text())
+	call := newCall([]any{"POOL.TAKE", p.name, key, "ID", rand.Text()}).prepare(key)
+	defer call.recycle()
+	reply, err := p.client.perform(ctx, minor, call)
 	if err == ErrNotFound { // a null, where a missing pool's error has words too
 		return Taken{}, ErrPoolEmpty
 	} else if err != nil && strings.Contains(err.Error(), "(APPLIED ") {

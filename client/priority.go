@@ -10,7 +10,7 @@ import (
 type Priority = priority.Class
 
 // The priorities, from the lowest. A call that is given none has PriorityNew if it
-// creates a session or reserves an alias, and otherwise PriorityExisting.
+// creates a session or reserves an alias for one in an overloaded group, and otherwise PriorityExisting.
 const (
 	PriorityNew       = priority.New
 	PriorityExisting  = priority.Existing

@@ -25,6 +25,8 @@ type request struct {
 // isPlain reports whether a reservation lacks its token, and nothing is known against simply asking for that.
 func (r *reservation) isPlain() bool { return r.lacksToken() && !r.mayHaveHeir && r.refusal == nil }
 
+func (r *reservation) wasShed() bool { return r.refusal == ErrOverloaded }
+
 // ask gives each of one or more reservations its token or its refusal.
 func (m *method) ask(reservations []*reservation, then sequel, t *turn) {
 	a, requests := &asking{then: then}, make([]request, len(reservations))
@@ -91,6 +93,9 @@ func (a *aliasedWrite) begin(t *turn) {
 
 func (a *aliasedWrite) landed(f *flight, t *turn) {
 	switch w := a.write; {
+	case f == nil && slices.ContainsFunc(w.aliases, (*reservation).wasShed):
+		a.last.err = ErrOverloaded
+		a.end(t)
 	case f == nil && (w.lacksTokens() || a.client.mayHaveLostAliases(w)):
 		go a.carryOn()
 	case f == nil:

@@ -204,6 +204,7 @@ func (c *conn) countReply(call *call, v verdict, failure error, now time.Duratio
 		t.answered(now)
 	case v == notApplied && isShed(failure) && class != priority.Auto: // which only the client's own questions have
 		t.refused(call, c.classes[class], now)
+		c.group.shedAt.Store(int64(now))
 	}
 	c.classes[class]--
 	if call.sentOld {

@@ -111,6 +111,7 @@ and for [each series of runs](runs).
 - [fairness](fairness.md): Fairness: weigh a command before reading it, and wait rather than refuse
 - [floods](floods.md): Floods: limiting handshakes that never authenticate
 - [overload](overload.md): Overload: the queue was in the sockets
+- [past-capacity](past-capacity.md): What a store does past its capacity
 - [storms](storms.md): Storms: one budget for the voter, and the excess stays in the clients
 - [unread-replies](unread-replies.md): A client that never reads
 
