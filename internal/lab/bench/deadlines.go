@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Deadlines gives requests their contexts. One is used again while it ends no more than a tenth late.
-// An answer that comes in that tenth is counted as a failure all the same.
+// Deadlines gives requests their contexts. One is used again while it ends no more than a hundredth late.
+// An answer that comes in that time is counted as a failure all the same, so with more the client could not tell which calls are still of use.
 type Deadlines struct {
 	Parent context.Context
 	Length time.Duration // the load's Deadline
@@ -18,7 +18,7 @@ type Deadlines struct {
 
 // For returns a request's context. Earlier ones last until their time, or the parent's end.
 func (d *Deadlines) For(r *Request) context.Context {
-	if want, slack := r.Deadline, d.Length/10; d.ends < want || d.ends > want+slack {
+	if want, slack := r.Deadline, d.Length/100; d.ends < want || d.ends > want+slack {
 		d.ends = want + slack
 		d.ctx, d.cancel = context.WithTimeout(d.Parent, d.ends-clock())
 	}
