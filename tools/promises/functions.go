@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -91,7 +92,10 @@ func (f *function) loseAnInstance() {
 	for key, heir := range heirs {
 		r := f.do("SESSION.GET", key)
 		f.expect(425, listed[key] && len(listed) == len(heirs) && item(r, 2) == heir, "%s was to go to %s and is %v, after the listing %v", key, heir, r, listed)
-		r = f.do("SESSION.TOUCH", key, fmt.Sprint(item(r, 3)), "100")
+		fence := fmt.Sprint(item(r, 3))
+		r = f.do("SESSION.DELETE", key, fence, "IFOWNER", "stranger")
+		f.expect(429, word(r) == "FENCED", "a stranger read the fence of %s, and its delete got %v", key, r)
+		r = f.do("SESSION.TOUCH", key, fence, "100")
 		f.expect(425, word(r) == "", "an heir's write got %v", r)
 	}
 	f.hearOf("EVENTS", heirs, func(event any) any { return item(event, 4) })
@@ -118,6 +122,20 @@ func (f *function) hearOf(family string, heirs map[string]string, description fu
 	}
 }
 
+// writeAfterAnother sends a write before the one that it must follow, and then again with a new ID. Each is repeated until it is decided.
+func writeAfterAnother(c *caller) {
+	key, first, from := bulkKeyIn(rand.N(w.groups), "after"), newID(), now()
+	var got []any
+	for _, once := range [][]string{{newID(), "AFTER", key, first}, {first}, {newID(), "AFTER", key, first}} {
+		r := c.insist(from+resend-now(), key, slices.Concat([]string{"ONCE"}, once, []string{"INCR", key})...)
+		if !decided(r) || word(r) == "TOOLATE" {
+			return
+		}
+		got = append(got, r)
+	}
+	expect(p(430), word(got[0]) == "EARLY" && got[1] == int64(1) && got[2] == int64(2), "an early increment of %s, the first, and one after it got %v", key, got)
+}
+
 func functions(seconds float64) {
 	amidMoves(func() {
 		lightLoad(0.2)
@@ -127,5 +145,7 @@ func functions(seconds float64) {
 			every(0.1, func() { f.passAliases(holders) })
 		}
 		every(0.2, new(function).loseAnInstance)
+		c := newCaller("app")
+		every(0.1, func() { writeAfterAnother(c) })
 	}, faultsAmidMoves(), seconds/2, p(4, 11, 34))
 }

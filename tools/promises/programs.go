@@ -106,6 +106,7 @@ func programs(seconds float64) {
 	restartProxy(syscall.SIGTERM, "60s")
 	readBack()
 	hangUpDuringFailover()
+	followHangUps()
 	shutDownUnderLoad()
 	loseWritesUnderReaders()
 }
@@ -172,6 +173,28 @@ func hangUpDuringFailover() {
 	}
 	thaw()
 	settle(p(4, 34), slices.Concat(w.seats...)...)
+}
+
+// followHangUps has a program send a long pipeline to a frozen fleet, and hang up. Another's command must then see its last write.
+func followHangUps() {
+	all, padding := slices.Concat(w.seats...), slices.Repeat(increments("padding ", 20), 10)
+	created := mustConnect().exchange(patience, []string{"SESSION.CREATE", "left", "owner", "value", "ALIAS", "ip:left", "RESERVE"})[0]
+	for _, c := range []struct{ last, next, want string }{
+		{"SET flag raised", "GET flag", "raised"},
+		{fmt.Sprint("SESSION.DELETE left ", item(created, 1)), "SESSION.LOOKUP ip:left", "<nil>"},
+		{"OWNER.FENCE - leaver", "SESSION.CREATE late leaver value", "FENCED"},
+	} {
+		countFault("hang up while every voter is frozen")
+		leaver, follower, thaw := mustConnect(), mustConnect(), freeze(all...)
+		leaver.send(patience, append(slices.Clip(padding), strings.Fields(c.last))...)
+		leaver.hangUp()
+		sleep(2) // for the proxy to notice
+		follower.send(patience, strings.Fields(c.next))
+		thaw()
+		r := follower.receive(1)[0]
+		expect(p(431), strings.HasPrefix(fmt.Sprint(r), c.want), "a program sent %q and hung up, and another's %q then got %v", c.last, c.next, r)
+		settle(p(4, 34), all...)
+	}
 }
 
 // shutDownUnderLoad requires that exactly the writes which were answered have been applied.

@@ -102,7 +102,7 @@ func wideScenarios() []scenario {
 		}),
 		{name: "pause-40s-three-leaders", groups: 3, hosts: 7, wide: true, longIDs: true, endsDark: true, stakes: p(6), run: pauseThreeLeaders},
 		{name: "drain-hosts", groups: 18, hosts: 20, wide: true, longer: 200, stakes: p(7), run: drainHosts},
-		{name: "proxy", groups: 2, hosts: 10, named: true, plain: true, moving: true, stakes: p(11), due: p(81, 82, 83, 84, 85, 88), run: programs},
+		{name: "proxy", groups: 2, hosts: 10, named: true, plain: true, moving: true, stakes: p(11), due: p(81, 82, 83, 84, 85, 88, 431), run: programs},
 		{name: "proxy-freezes", groups: 2, hosts: 10, named: true, plain: true, moving: true, stakes: p(11), due: p(81, 237), run: proxyFreezes},
 		outliving("splice-follower", freezeSplice(false)),
 		outliving("splice-leader", freezeSplice(true)),
