@@ -71,6 +71,39 @@ func TestSalvageOffersCommandsThatWorkForTwoErasInOneDirectory(t *testing.T) {
 	}
 }
 
+func TestTheLogThatAReplaceSetsAsideIsDiscardedWhileItsVoterServes(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 1})
+	old := f.voters[0][4]
+	f.AwaitCaughtUp(f.voters[0]...)
+	old.Kill()
+	place := old.Place
+	place.Data = f.Copy(old.Data)
+	f.voters[0][4] = f.Start(old.Place)
+	f.awaitAll()
+	f.voters[0][4].Kill()
+	f.voters[0][4] = f.Start(place)
+	f.AwaitState(rig.Refused, f.voters[0][4])
+	must(t, f.Replace(f.voters[0][4]))
+
+	discard := func(flags ...string) (string, error) {
+		return rig.CombinedOutput(exec.Command(f.Binary, append([]string{"discard", "--data", place.Data}, flags...)...))
+	}
+	f.Await("an old log is set aside", func() error {
+		plan, _ := discard()
+		return rig.Says(plan, ".aside", "Nothing has been changed")
+	})
+	if out, err := discard("--confirm", "another"); err == nil {
+		t.Errorf("it takes any ID:\n%s", out)
+	}
+	f.Await("a plan is confirmed", func() error { // which lapses if another log is set aside
+		plan, _ := discard()
+		out, _ := discard("--confirm", rig.PlanIn(plan))
+		return rig.Says(out, "Deleted")
+	})
+	f.restart(func(*rig.Process) {}, 0)
+	f.awaitAll()
+}
+
 func TestTheCommandsThatAForkOffersKeepTheChosenCopy(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	disk := func() (copied string) {

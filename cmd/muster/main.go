@@ -56,6 +56,7 @@ type commands struct {
 	Replace replaceCmd `cmd:"" group:"Mend it" help:"Give a slot to another process."`
 	Recover recoverCmd `cmd:"" group:"Mend it" help:"Plan, and then confirm, the restart of a latched group."`
 	Salvage salvageCmd `cmd:"" group:"Mend it" help:"Save the sessions on latched or retired groups' disks, for a recover after a rollback."`
+	Discard discardCmd `cmd:"" group:"Mend it" help:"Plan, and then confirm, deleting the logs that were set aside on this machine."`
 
 	Backup  backupCmd  `cmd:"" group:"Back it up" help:"Write every session of a serving fleet to a folder."`
 	Verify  verifyCmd  `cmd:"" group:"Back it up" help:"Check a backup. It needs no fleet."`

@@ -8,7 +8,8 @@
 
 **Fix.** Pruning now follows the rule that reclaiming had: a log is deleted if it was written after the order, if the present log continues it, and if no operator has founded an era since.
 
-**What stays.** Muster never deletes a log that it has set aside, since that may be the only copy of some writes.
+**What stays.** Muster never deletes a log that it has set aside, since that may be the only copy of some writes. Deleting the oldest when the disk is full was rejected for the same reason.
+The remedy was to delete them by hand, but the image has no `rm`, so on Kubernetes there was none. `muster discard` now lists them, and deletes just that list once it is confirmed (`TestTheLogThatAReplaceSetsAsideIsDiscardedWhileItsVoterServes`). It leaves a folder whose memos a voter still reads.
 
 **Cost.** Such a pruning reads each older log once, in the background.
 

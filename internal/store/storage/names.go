@@ -82,6 +82,9 @@ func isSubdir(name string) bool {
 // IsAside reports whether name is that of a subdirectory which was set aside.
 func IsAside(name string) bool { return strings.HasSuffix(name, asideSuffix) && startsAsSubdir(name) }
 
+// IsUnread is IsAside, unless a voter still reads that subdirectory's memos.
+func IsUnread(name string) bool { return IsAside(name) && !strings.HasSuffix(name, unrescuedSuffix) }
+
 func startsAsSubdir(name string) bool {
 	return len(name) > subdirDigits && isSubdir(name[:subdirDigits])
 }
