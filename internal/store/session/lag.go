@@ -24,9 +24,18 @@ func (s *Store) Lags() (lags []Lag) {
 
 // TakeDropped returns how many events this replica has dropped for want of room since the last call. That is not replicated state.
 func (s *Store) TakeDropped() (n uint64) {
-	n, s.feed.dropped = s.feed.dropped, 0
+	n = s.feed.takeDropped()
 	for _, f := range s.selective.feeds {
-		n, f.dropped = n+f.dropped, 0
+		n += f.takeDropped()
+	}
+	return n
+}
+
+// takeDropped writes only if there were some, since the voters of a test share one empty store until they are members.
+func (f *feed) takeDropped() uint64 {
+	n := f.dropped
+	if n > 0 {
+		f.dropped = 0
 	}
 	return n
 }
