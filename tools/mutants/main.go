@@ -14,8 +14,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -123,16 +125,12 @@ func (m mutant) build(dir, pkg string) (simulator string, err error) {
 	if err := errors.Join(err, os.WriteFile(overlayFile, encoded, 0o600)); err != nil {
 		return "", err
 	}
-	// Most mutants take longer to build than to catch. Debug information, inlining
-	// in the simulator and the compiler's garbage collection would add half as much again.
-	compile := exec.Command("go", "test", "-tags=full", "-c", "-vet=off", "-ldflags=-s -w",
-		"-gcflags=example.com/muster/...=-dwarf=false", "-gcflags=example.com/muster/internal/lab/sim=-dwarf=false -l",
-		"-overlay", overlayFile, "-o", simulator, "./"+filepath.Join("internal", pkg))
-	compile.Env = append(os.Environ(), "GOGC=400", fmt.Sprint("GOMAXPROCS=", coresPerMutant))
-	if out, err := compile.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w\n%s", err, out)
+	pkg = path.Join(module, "internal", pkg)
+	if err := relink(simulator, pkg, overlayFile, slices.Collect(maps.Keys(sources))); err == nil {
+		return simulator, nil
 	}
-	return simulator, nil
+	_, err = goTool("test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayFile, "-o", simulator, pkg)
+	return simulator, err
 }
 
 // apply returns the mutated text of each file, by its path from the repository's root.
@@ -150,7 +148,7 @@ func (m mutant) apply(root string) (map[string]string, error) {
 		if n := strings.Count(sources[file], e.old); n != 1 {
 			return nil, fmt.Errorf("%s has %q %d times, not once; bring tools/mutants/mutants.go up to date", file, e.old, n)
 		}
-		sources[file] = strings.Replace(sources[file], e.old, e.new, 1)
+		sources[file] = replaceInPlace(sources[file], e.old, e.new)
 	}
 	return sources, nil
 }
