@@ -173,9 +173,7 @@ func (m *model) settle(w *randomWrite, next records, stamp client.Stamp, err err
 
 // mayLoseReplyTo has the connection break after some commands of this kind.
 func (m *model) mayLoseReplyTo(kind string) {
-	m.stage.mu.Lock()
-	defer m.stage.mu.Unlock()
-	m.stage.script = &script{command: pick(m, "session."+kind, "alias.reserve", "", ""), mishaps: []mishap{lostReply}}
+	m.stage.play(pick(m, "session."+kind, "alias.reserve", "", ""), lostReply)
 }
 
 func (m *model) writeDirectly() {
@@ -380,7 +378,7 @@ func (m *model) writeRaw() {
 	increment, was := wordsOn("INCR KEY", key), m.counters[key]
 	m.history = append(m.history, "INCR "+key)
 	if m.oneIn(2) {
-		m.stage.script = &script{command: pick(m, "once", ""), mishaps: []mishap{lostReply}}
+		m.stage.play(pick(m, "once", ""), lostReply)
 		m.same("INCR", string(must(raw.Write(ctx, increment))), fmt.Sprintf(":%d\r\n", was+1))
 		m.counters[key]++
 	} else {

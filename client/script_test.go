@@ -83,6 +83,13 @@ type stage struct {
 	passesTerms bool
 }
 
+// play replaces the script.
+func (s *stage) play(command string, mishaps ...mishap) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.script = &script{command: command, mishaps: mishaps}
+}
+
 // patient keeps a client from making attempts that only a slow machine calls for, which would use up mishaps.
 var patient = client.Options{AttemptTimeout: time.Hour}
 

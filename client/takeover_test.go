@@ -28,13 +28,8 @@ func TestTakeOverReportsAnUnknownHandoverThoughItsListingGoesStale(t *testing.T)
 		})
 	}
 	require.NoError(t, creates.Wait())
-	play := func(command string, mishaps ...mishap) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.script = &script{command: command, mishaps: mishaps}
-	}
-	play("session.handover", lostReply, func(func() error) error {
-		play("session.list", says("STALE the hash slots have changed"))
+	s.play("session.handover", lostReply, func(func() error) error {
+		s.play("session.list", says("STALE the hash slots have changed"))
 		return errorReply("ERR this ends the call")
 	})
 	first := true
