@@ -18,6 +18,10 @@ A refused claimant's seal now counts only for the process that wrote it, until i
 A second reader found a fifth. If the copy was made before that process was refused, nothing in it marked the seal. A claimant now adds a new seal in the same write that stores its first refusal, and claims with that.
 `TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated` shows it. A process that brings no copied data [can still be seated later](a-refused-replacement-is-seated-later.md).
 
+Seed 553002171 of `TestRandom` found a sixth, at `44bc7cb0`. An operator named the copied process before any leader had refused it, so it never changed its seal. It was seated and died, and its refused copy was then current.
+On barred storage, another process's seal now counts only if that process has promised or joined there. `TestACopyOfAProcessThatIsNamedAtOnceStaysRefused` shows it.
+A new seal at the operator's order would not have done, since that seed's copy was made after the order.
+
 **Cost.** One field in rulings, which older builds ignore.
 
 **Tests.** `TestACopyOfARefusedProcessStaysRefusedOnceThatIsNamed`, `TestACopyOfAnUncommittedSealStaysRefused`, `TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits` and `TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies`.
