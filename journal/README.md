@@ -64,6 +64,7 @@ and for [each series of runs](runs).
 - [pinning](pinning.md): Pinning formats and behaviour
 - [proofs-of-the-limits](proofs-of-the-limits.md): Why the limits cannot be removed
 - [real-sync](real-sync.md): Tying an acknowledgement to the real sync
+- [relinked-mutants](relinked-mutants.md): A mutant is linked without compiling its importers again
 - [shipped](shipped.md): Running the image and the unit
 - [simulator](simulator.md): The simulator: what it is made of, what it found, and what it does not find
 - [test-tiers](test-tiers.md): Three tiers of tests
