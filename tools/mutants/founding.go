@@ -125,5 +125,6 @@ var foundingMutants = []mutant{
 	}},
 	{"founding: only the leader greets an absent slot", "TestAnOldDiskIsRefusedThoughOneOfThreeVotersCannotBeDialled", []edit{
 		{"protocol/voter/member.go", "&& m.Roster.HasAbsent()", "&& false"},
+		{"protocol/voter/gate.go", "m.greet(*h.Asker)", ""}, // which would make up for it
 	}},
 }

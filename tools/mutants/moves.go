@@ -51,7 +51,7 @@ var moveMutants = []mutant{
 		{"store/session/parcel.go", "s.unpackRecord(&s.reservations, it.bytes)", ""},
 	}},
 	{"consumers left behind", "TestAGroupKeepsItsLastHashSlotsUntilItsEventsAreAcknowledged", []edit{
-		{"store/session/parcel.go", "s.feed.adopt(it.bytes, s.now+time.Duration(it.number))", ""},
+		{"store/session/parcel.go", "s.feed.adopt(it.bytes, s.now+time.Duration(it.number))", "false"},
 	}},
 	{"expiry goes on while a group drains", "TestAGroupGivesAwayItsLastHashSlotsThoughSessionsKeepExpiring", []edit{
 		{"protocol/voter/propose.go", "l.helpDrain()", ""},

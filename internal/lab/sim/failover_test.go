@@ -326,7 +326,7 @@ func TestAnElectionThatFailsIsSoonRepeated(t *testing.T) {
 // The round trip is longer than the followers' turns, and all three that are left must vote alike.
 func TestAnElectionOnASlowNetworkTakesTwoRoundTrips(t *testing.T) {
 	t.Parallel()
-	play(t, 6*scriptSeeds(), func(w *World) {
+	play(t, seedsByTier(6, 60), func(w *World) { // two support each other in about one seed in seven
 		const roundTrip = 70 * ms
 		a, b, c, d, e := busy(w, 2*second)
 		term := a.Status().Term

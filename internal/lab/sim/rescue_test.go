@@ -78,8 +78,9 @@ func TestASlowCommandWithTheSamePlanEmptiesNothing(t *testing.T) {
 		w.ManualRollCall = true
 		restartAll(five)
 		latched(w, five[0], "manual")
+		promises := w.Count("roll call: promise made")
 		_, err = w.Restore(r.Backup, slow, never)
-		w.Require("it gives no order to a group that cannot tell", err != nil)
+		w.Require("it gives no order to a group that cannot tell", err != nil && w.Count("roll call: promise made") == promises)
 		recoverGroup(w, five[0])
 		kept()
 	})

@@ -18,6 +18,7 @@ import (
 type thief struct {
 	roster.Process
 	roster roster.Roster
+	key    roster.TailKey
 }
 
 // newThief founds an era of invented voters, and of any real ones that are given.
@@ -150,15 +151,23 @@ func TestOneCertificateAdmitsNobody(t *testing.T) {
 	})
 }
 
-// So would one that took part in a roll call of invented voters.
+// So would one that took part in a roll call of invented voters. This thief has the pass too, as a stolen disk would give it.
 func TestOneCertificateFoundsNoEraWithARestartingVoter(t *testing.T) {
 	scenario(t, func(w *World) {
+		var key roster.TailKey
+		w.Catch(func(p Packet) bool {
+			if chunk, ok := p.Body.(*message.Chunk); ok && chunk.Head != nil {
+				key = chunk.Head.TailKey
+			}
+			return false
+		})
 		_, _, c, _, _ := serving(w)
 		w.Catch(is[message.Claim])
 		restart(&c)
 		w.Run(100 * ms)
 		era := w.Leader().Status().Term + 1
 		thief := newThief(1, era, c)
+		thief.key = key
 		promise, found := &message.Prepare{Ballot: evidence.Ballot{Term: era}, Witnessed: w.witnessed()}, &message.BeginEra{Term: era}
 		for slot, seat := range thief.roster.Seats.All() {
 			promise.Promisers[slot], found.Voters[slot] = seat.Voter.Process, seat.Voter
@@ -243,7 +252,7 @@ func TestAnyThreeLiveVotersCanVouchForTheirLeader(t *testing.T) {
 // sendSnapshot sends the founding of the thief's era, with no sessions.
 func (t *thief) sendSnapshot(to *Process) {
 	era := t.roster.Era
-	head := &message.SnapshotHead{Term: era, At: storage.EntryID{Term: era, Index: 1}, Roster: t.roster}
+	head := &message.SnapshotHead{Term: era, At: storage.EntryID{Term: era, Index: 1}, Roster: t.roster, TailKey: t.key}
 	t.send(to, &message.Chunk{Transfer: 1, Head: head})
 	view := session.New().View()
 	defer view.Close()

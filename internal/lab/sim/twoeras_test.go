@@ -133,12 +133,14 @@ func TestARestartFencesARecoverThatHasYetToSendANote(t *testing.T) {
 		each(west, (*Process).Suspend)
 		w.Witnesses[1].Down = false
 		cutFromWitnesses(w)
+		deletions := w.CatchQueries(isRequest(witness.Delete)) // which would fence the west too, a moment later
 		restartAll(east)
 		w.Isolate(east...)
 		w.Await("the east restarts", allServe(east))
 		notes.Lift()
 		resume(west...)
 		neverReady(w, west)
+		deletions.Lift()
 	})
 }
 
