@@ -78,7 +78,7 @@ var permissions = []struct {
 	{permission{users.Read | users.SweepAliases, oneKey | filtered}, "ALIAS.GET"},
 	{permission{users.Read | users.SweepAliases, filtered}, "ALIAS.SCAN"},
 	{permission{users.Read | users.CheckAliases, oneKey}, "SESSION.CARRIES"},
-	{permission{users.CheckAliases, noKeys}, "ALIAS.CARRIED POOL.CARRIED"},
+	{permission{users.CheckAliases, noKeys}, "ALIAS.CARRIED ALIAS.CHECK POOL.CARRIED"},
 	{permission{users.Write | users.CheckAliases, oneKey}, "SESSION.REVOKE"},
 	{permission{users.Write | users.SweepAliases, oneKey}, "ALIAS.RELEASE"},
 }

@@ -45,3 +45,15 @@ func (c *Conn) confineSweeper(call *resp.Call) {
 		}
 	}
 }
+
+// checkAliases answers ALIAS.CHECK from what this voter has applied. It is a hint, so it takes no round.
+func (c *Conn) checkAliases(call *resp.Call) {
+	page := call.Bytes("a page", 0, session.MaxClaims)
+	if c.user.Limited() {
+		call.Fail("NOPERM a user with prefixes may not send ALIAS.CHECK: use SESSION.CARRIES")
+	}
+	if call.Ended() {
+		verdicts := c.service.cfg.Backend.Sessions().Carried(page)
+		c.reply().Bulk(verdicts)
+	}
+}

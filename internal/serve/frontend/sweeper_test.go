@@ -54,3 +54,15 @@ func TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves(t *testing.T) {
 	sweeper.expect("+OK", strings.Fields("CLIENT SWEEPER 0"))
 	sweeper.expect("-EXISTS", revoke)
 }
+
+func TestASweeperLearnsWhichOfAPageOfAliasesAreCarried(t *testing.T) {
+	writer, sweeper, _ := sweptVoter(t)
+	writer.addAlias()
+	var page session.Claims
+	for _, claim := range []string{"bd", "bc", "ac"} {
+		page = page.Append([]byte(claim[:1]), []byte(claim[1:]))
+	}
+	sweeper.expect(strconv.Quote("\x00\x01\x00"), []string{"ALIAS.CHECK", string(page)})
+	sweeper.expect(strconv.Quote("\x00\x01"), []string{"ALIAS.CHECK", string(page[:len(page)-1])})
+	sweeper.expect("-ERR", []string{"ALIAS.CHECK", strings.Repeat("x", session.MaxClaims+1)})
+}

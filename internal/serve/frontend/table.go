@@ -71,6 +71,7 @@ func commandsByName() map[string]*command {
 	local("SESSION.GROUPS", 1, "", (*Conn).groups)
 	local("SESSION.LEADER", -2, "anchor [UNLESS address WAIT ms]", (*Conn).leader)
 	local("ALIAS.CARRIED", 2, "group", (*Conn).carriedAliases)
+	local("ALIAS.CHECK", 2, "page", (*Conn).checkAliases)
 	local("POOL.CARRIED", 3, "group cursor", (*Conn).carriedPoolValues)
 
 	// position.go and recoveries.go

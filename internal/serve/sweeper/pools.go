@@ -136,6 +136,8 @@ func (s *sweeper) sweepPools(ctx context.Context) (listing time.Duration, _ erro
 	return listing, failure
 }
 
+var errNotAPage = errors.New("what answers at the leader's address is not a voter of this version")
+
 // strikeCarried asks each group which values it carries. Those that do not say are taken out of groups.
 func (s *sweeper) strikeCarried(ctx context.Context, unused suspects, groups map[int]bool) error {
 	var mu sync.Mutex
@@ -184,21 +186,17 @@ func (s *sweeper) inEach(groups map[int]bool, step func(group int) error) error 
 
 // freeSuspects frees those that are unused and past their grace, if they are for the sessions of some groups.
 func (s *sweeper) freeSuspects(ctx context.Context, batch []reservation, groups map[int]bool) error {
-	owners, byGroup := s.Routes().Keyspace, map[int][]reservation{}
+	byGroup := map[int][]reservation{}
 	for part := range slices.Chunk(batch, pipelineSize) {
-		found, err := ask(ctx, s.kept[s.Group], part, func(r reservation) []any { return []any{"ALIAS.GET", r.alias} })
+		found, err := s.lookUp(ctx, part)
 		if err != nil {
 			return errors.Join(err, s.keep(nil))
 		}
-		for i, r := range part {
-			if fields, _ := found[i].([]any); len(fields) == 2 {
-				r.key, r.token = fmt.Sprint(fields[0]), fmt.Sprint(fields[1])
-				if s.ages.old(r.token) {
-					group := owners.OwnerOfKey([]byte(r.key))
-					byGroup[group] = append(byGroup[group], r)
-				}
-			}
+		for group, share := range found {
+			byGroup[group] = append(byGroup[group], share...)
 		}
 	}
-	return s.inEach(groups, func(group int) error { return s.visit(ctx, group, byGroup[group], pipelineSize) })
+	return s.inEach(groups, func(group int) error {
+		return s.inWaves(byGroup[group], pipelineSize, func(part []reservation) error { return s.free(ctx, s.kept[group], part) })
+	})
 }
