@@ -122,7 +122,7 @@ func claimedContext(value []byte) (c context, ok bool) {
 }
 
 func (c context) is(value []byte) bool {
-	var room [1024]byte
+	var room [1536]byte
 	same := c.parts > 0
 	for part := 0; same && part < c.parts; part++ {
 		value, same = bytes.CutPrefix(value, c.appendPart(room[:0], part))

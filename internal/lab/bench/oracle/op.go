@@ -120,7 +120,8 @@ type Op struct {
 	// Doubtful is set by the caller once any attempt may have taken effect.
 	Doubtful bool
 
-	before   state // the key's newest known state when the operation began
+	before   state  // the key's newest known state when the operation began
+	made     uint64 // the hash of a write's value
 	finished bool
 	oldest   Ticket // the oldest operation then unfinished
 

@@ -28,7 +28,7 @@ type state struct {
 type history struct {
 	newest state    // no operation that begins from now on may see anything older
 	ended  position // the latest absence that a saved delete or create proves
-	// intact is the hash of the last value that was made for the key, or was found to be intact. Making one again costs thirty times as much.
+	// intact is the hash of the last value that was saved for the key, or was found to be intact. Making one again costs thirty times as much.
 	intact uint64
 
 	// Writes that may yet turn out to have been saved. One given up in doubt counts for good.
@@ -126,15 +126,22 @@ func (o *Oracle) Begin(kind Kind, key int, now time.Duration) *Op {
 }
 
 // Made takes the value of a write, as AppendValue or AppendContext has made it.
-func (o *Oracle) Made(write *Op, value []byte) { o.keys[write.Key].intact = xxh3.Hash(value) }
+func (o *Oracle) Made(write *Op, value []byte) { write.made = xxh3.Hash(value) }
 
-func (o *Oracle) isIntact(key int, value []byte) bool {
+// isIntact judges a value that claims a stamp.
+func (o *Oracle) isIntact(key int, value []byte, stamp uint64) bool {
 	h, hash := &o.keys[key], xxh3.Hash(value)
-	if hash != h.intact && !Intact(value, o.config.Identity(key)) {
-		return false
+	if hash == h.intact {
+		return true
 	}
-	h.intact = hash
-	return true
+	if write := o.write(stamp); write != nil && write.Key == key && write.made == hash {
+		return true
+	}
+	intact := Intact(value, o.config.Identity(key))
+	if intact {
+		h.intact = hash
+	}
+	return intact
 }
 
 // Warm brings what is known of some keys into the cache. Their misses then overlap.
@@ -167,6 +174,9 @@ func (o *Oracle) Finish(a *Answer, now time.Duration) error {
 	op := o.Op(a.Ticket)
 	err := o.judge(op, a, now)
 	op.finished = true
+	if a.Outcome == Saved && !op.Repeat {
+		o.keys[op.Key].intact = op.made
+	}
 	for o.oldest < o.next && o.Op(o.oldest).finished {
 		o.oldest++
 	}

@@ -100,7 +100,7 @@ func (o *Oracle) givenUp(h *history, op *Op, outcome Outcome) Fault {
 func (o *Oracle) found(h *history, read *Op, a *Answer, now time.Duration) Fault {
 	seen := state{at(a.Version), StampOf(a.Value), a.Fence, a.Owner, a.Life}
 	switch {
-	case !o.isIntact(read.Key, a.Value):
+	case !o.isIntact(read.Key, a.Value, seen.stamp):
 		return Damaged
 	case read.ByAlias && seen.life != read.Life:
 		return Misdescribed

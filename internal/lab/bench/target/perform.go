@@ -88,11 +88,8 @@ var aliasKinds = [bench.Aliases]string{"bench:ip:", "bench:teid:", "bench:guti:"
 // alias names one alias of a session. It has no hash tag, so as a rule it is in another group.
 func alias(n int, key string, life uint64) string {
 	var room [48]byte
-	return string(appendAliasEnd(append(room[:0], aliasKinds[n]...), key, life))
-}
-
-func appendAliasEnd(name []byte, key string, life uint64) []byte {
-	return appendBase36(append(appendBase36(name, xxh3.HashString(key)), '-'), life)
+	name := appendBase36(append(room[:0], aliasKinds[n]...), xxh3.HashString(key))
+	return string(appendBase36(append(name, '-'), life))
 }
 
 // appendBase36 is strconv.AppendUint, which would divide for each digit since it does not know the base.
@@ -101,10 +98,31 @@ func appendBase36(buf []byte, n uint64) []byte {
 	i := len(digits)
 	for ; n > 0 || i == len(digits); n /= 36 {
 		i--
-		digits[i] = "0123456789abcdefghijklmnopqrstuvwxyz"[n%36]
+		digits[i] = base36[n%36]
 	}
 	return append(buf, digits[i:]...)
 }
+
+// parseBase36 takes only what appendBase36 makes, and has no branch that depends on a digit.
+func parseBase36(text string) (n uint64, ok bool) {
+	const greatest = "3w5e11264sgsf"
+	var all uint8
+	for i := range len(text) {
+		digit := base36Values[text[i]]
+		n, all = 36*n+uint64(digit), all|digit
+	}
+	fits := len(text) < len(greatest) || len(text) == len(greatest) && text <= greatest
+	return n, all < notBase36 && fits && (len(text) == 1 || len(text) > 1 && text[0] != '0')
+}
+
+const base36, notBase36 = "0123456789abcdefghijklmnopqrstuvwxyz", 0x80
+
+var base36Values = func() (values [256]uint8) {
+	for b := range values {
+		values[b] = uint8(strings.IndexByte(base36, byte(b))) // or 0xff
+	}
+	return values
+}()
 
 func anyAlias(key string, life uint64) string { return alias(rand.N(bench.Aliases), key, life) }
 
@@ -113,16 +131,16 @@ func lifeOf(s client.Info) (life uint64, ok bool) {
 	if len(s.Aliases) != bench.Aliases {
 		return 0, len(s.Aliases) == 0
 	}
-	_, digits, _ := strings.Cut(s.Aliases[0], "-")
-	life, err := strconv.ParseUint(digits, 36, 64)
-	var room [32]byte
-	end := appendAliasEnd(room[:0], s.Key, life)
+	end := s.Aliases[0][strings.LastIndexByte(s.Aliases[0], ':')+1:]
 	for _, kind := range aliasKinds {
-		if !slices.ContainsFunc(s.Aliases, func(a string) bool { return strings.HasPrefix(a, kind) && a[len(kind):] == string(end) }) {
+		if !slices.ContainsFunc(s.Aliases, func(a string) bool { return strings.HasPrefix(a, kind) && a[len(kind):] == end }) {
 			return 0, false
 		}
 	}
-	return life, err == nil
+	first, second, _ := strings.Cut(end, "-")
+	hash, hasHash := parseBase36(first)
+	life, ok = parseBase36(second)
+	return life, ok && hasHash && hash == xxh3.HashString(s.Key)
 }
 
 func read(ctx context.Context, store *client.Store[[]byte], key string, op *oracle.Op) oracle.Answer {
