@@ -171,7 +171,9 @@ func (p *Pipeline[T]) Outcomes() iter.Seq[Outcome[T]] {
 			p.prefetch()
 			p.taken[p.next] = nil
 			p.next, p.pending = p.next+1, p.pending-1
-			more = yield(p.conclude(k))
+			var o Outcome[T]
+			p.conclude(k, &o)
+			more = yield(o)
 			k.recycle()
 		}
 		if p.next < len(p.taken) {

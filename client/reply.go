@@ -114,33 +114,84 @@ func (f *fields) stamp() Stamp { return Stamp{Version: f.number(), Fence: f.numb
 
 // description reads a session as SESSION.DESCRIBE gives it.
 func (f *fields) description() (info Info, value []byte) {
-	key, value := f.bytes(), f.bytes()
+	value, ok := info.read(f.rest)
+	if !ok {
+		f.rest = nil
+		f.take('$') // which fails
+	}
+	return info, value
+}
+
+// readReply is read for a whole reply.
+func (info *Info) readReply(reply []byte) (value []byte, ok bool) {
+	kind, _, length := replies.Header(reply)
+	if kind != '*' {
+		return nil, false
+	}
+	return info.read(reply[length:])
+}
+
+// read fills an empty Info from the whole elements of a description. Every read of a session passes here, so it keeps to offsets.
+func (info *Info) read(elements []byte) (value []byte, ok bool) {
+	c := cursor{text: elements}
+	keyStart, keyEnd := c.bulk()
+	if start, end := c.bulk(); start > 0 {
+		value = elements[start:end:end]
+	}
 	// The key, owner, tags and aliases are parts of one string, which saves an allocation for each.
+	c.text, c.at = elements[c.at:], 0
 	var joined strings.Builder
-	joined.Grow(len(key) + len(f.rest))
-	joined.Write(key)
-	joined.Write(f.rest)
+	joined.Grow(len(c.text) + keyEnd - keyStart)
+	joined.Write(c.text)
+	joined.Write(elements[keyStart:keyEnd])
 	labels := joined.String()
 	label := func() string {
-		b := f.bytes()
-		end := max(len(labels)-len(f.rest)-len("\r\n"), 0)
-		return labels[end-len(b) : end]
+		start, end := c.bulk()
+		return labels[start:end]
 	}
-	info.Key = labels[:len(key)]
-	info.Version, info.Owner, info.Fence = f.number(), label(), f.number()
-	info.TTL = time.Duration(f.number()) * time.Millisecond
+	info.Key = labels[len(c.text):]
+	info.Version, info.Owner, info.Fence = c.take(':'), label(), c.take(':')
+	info.TTL = time.Duration(c.take(':')) * time.Millisecond
 	if info.TTL < 0 {
 		info.TTL = Forever
 	}
 	info.Tags = map[string]string{}
-	for n := f.take('*'); n > 0; n -= 2 {
+	for n := c.take('*'); n > 0; n -= 2 {
 		info.addTag(label(), label())
 	}
-	if n := f.take('*'); n > 0 {
+	if n := c.take('*'); n > 0 {
 		info.Aliases = make([]string, n)
 		for i := range info.Aliases {
 			info.Aliases[i] = label()
 		}
 	}
-	return info, value
+	return value, !c.failed
+}
+
+// A cursor is like fields, with no pointer to write.
+type cursor struct {
+	text   []byte
+	at     int
+	failed bool
+}
+
+func (c *cursor) take(want byte) int64 {
+	kind, n, length := replies.Header(c.text[c.at:])
+	if kind != want {
+		c.at, c.failed = len(c.text), true
+		return -1
+	}
+	c.at += length
+	return n
+}
+
+// bulk returns where the next string is, or zeros if it is null.
+func (c *cursor) bulk() (start, end int) {
+	n := int(c.take('$'))
+	if n < 0 {
+		return 0, 0
+	}
+	start, end = c.at, c.at+n
+	c.at = end + len("\r\n")
+	return start, end
 }

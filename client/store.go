@@ -104,20 +104,38 @@ func (s *Store[T]) describe(ctx context.Context, args ...any) (Session[T], error
 	return s.described(s.client.do(ctx, harmless, args...))
 }
 
-func (s *Store[T]) described(reply []byte, err error) (Session[T], error) {
-	info, value := fieldsOf(reply, &err).description()
+func (s *Store[T]) described(reply []byte, err error) (session Session[T], _ error) {
+	err = s.describeInto(&session, reply, err)
+	return session, err
+}
+
+// describeInto fills an empty session, unless it fails.
+func (s *Store[T]) describeInto(session *Session[T], reply []byte, err error) error {
 	if err != nil {
-		return Session[T]{}, err
+		return err
 	}
-	return s.decode(info, value)
+	encoded, ok := session.Info.readReply(reply)
+	if !ok {
+		*session = Session[T]{}
+		return errBadReply
+	}
+	return s.decodeInto(session, encoded)
 }
 
 func (s *Store[T]) decode(info Info, encoded []byte) (Session[T], error) {
-	value, err := s.codec.Decode(encoded)
+	session := Session[T]{Info: info}
+	err := s.decodeInto(&session, encoded)
+	return session, err
+}
+
+// decodeInto gives a session its value, or else empties it.
+func (s *Store[T]) decodeInto(session *Session[T], encoded []byte) (err error) {
+	session.Value, err = s.codec.Decode(encoded)
 	if err != nil {
-		return Session[T]{}, fmt.Errorf("muster: decoding the value of %q: %w", info.Key, err)
+		err = fmt.Errorf("muster: decoding the value of %q: %w", session.Key, err)
+		*session = Session[T]{}
 	}
-	return Session[T]{info, value}, nil
+	return err
 }
 
 // Create makes a session. The error is ErrExists if the key has one.

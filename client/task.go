@@ -65,16 +65,15 @@ func (k *task) landed(f *flight, t *turn) {
 }
 
 // conclude does what runs the program's code: the hook and the codec.
-func (p *Pipeline[T]) conclude(k *task) (o Outcome[T]) {
+func (p *Pipeline[T]) conclude(k *task, o *Outcome[T]) {
 	o.Tag, o.Ended = k.tag, k.ended
 	k.tell(k.err)
 	if k.writes {
 		o.Stamp, o.Err = stampOf(k.reply, k.err)
 	} else {
-		o.Session, o.Err = p.store.described(k.reply, k.err)
+		o.Err = p.store.describeInto(&o.Session, k.reply, k.err)
 	}
 	if o.Err != nil {
 		_ = k.client.losses.report(k.ctx, o.Err)
 	}
-	return o
 }

@@ -67,6 +67,15 @@ func Elements(reply []byte) iter.Seq[[]byte] {
 // Header reads an element's first line: its type, and the number if that type has one.
 // The length is 0 if the line is not all there, and -1 if it makes no sense.
 func Header(buf []byte) (kind byte, n int64, length int) {
+	if len(buf) >= 5 && (buf[0] == '$' || buf[0] == '*') { // most numbers have one digit or two
+		switch first, second := buf[1]-'0', buf[2]-'0'; {
+		case first > 9:
+		case string(buf[2:4]) == "\r\n":
+			return buf[0], int64(first), 4
+		case second <= 9 && string(buf[3:5]) == "\r\n":
+			return buf[0], int64(10*first + second), 5
+		}
+	}
 	if len(buf) == 0 {
 		return 0, 0, 0
 	}
