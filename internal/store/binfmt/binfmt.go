@@ -107,6 +107,27 @@ func (r *Reader) Bytes() []byte {
 	return field
 }
 
+// Fields is Bytes for each of several in a row, and quicker.
+func (r *Reader) Fields(fields [][]byte) {
+	rest, at := r.rest, 0
+	for i := range fields {
+		start, end := at+1, len(rest)+1
+		if at < len(rest) && rest[at] < 0x80 {
+			end = start + int(rest[at])
+		} else if at+1 < len(rest) && rest[at+1] < 0x80 {
+			start, end = start+1, start+1+int(rest[at]&0x7f)+int(rest[at+1])<<7
+		}
+		if end <= len(rest) {
+			fields[i], at = rest[start:end:end], end
+		} else {
+			r.rest = rest[at:]
+			fields[i] = r.Bytes()
+			rest, at = r.rest, 0
+		}
+	}
+	r.rest = rest[at:]
+}
+
 // Fixed reads a field of a known size. It returns that many bytes even if it fails, so size must be small.
 func (r *Reader) Fixed(size int) []byte {
 	if !r.Require(size <= len(r.rest)) {

@@ -120,11 +120,9 @@ func (d *decoder) fields(op *Op) {
 	d.Numbers(v[:])
 	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(v[0]), Flags(v[1]&^(hasIfOwner|hasAfter)), v[2], v[3]
 	op.TTL, op.Delta, op.Cursor, op.Limit = time.Duration(v[4]), int64(v[5]), v[6], int(v[7])
-	op.Key = d.Bytes()
-	op.Owner = d.Bytes()
-	op.ID = d.Bytes()
-	op.Labels = d.Bytes()
-	op.Value = d.Bytes()
+	var f [5][]byte
+	d.Fields(f[:])
+	op.Key, op.Owner, op.ID, op.Labels, op.Value = f[0], f[1], f[2], f[3], f[4]
 	op.Keys = op.Keys[:0]
 	for n := d.Number(); n > 0 && !d.Failed(); n-- {
 		op.Keys = append(op.Keys, d.Bytes())

@@ -59,7 +59,14 @@ func (ls Labels) Append(l Label) Labels {
 func (ls Labels) All() iter.Seq[Label] {
 	return func(yield func(Label) bool) {
 		for d := newDecoder(ls); d.More(); {
-			l := Label{Kind: LabelKind(d.Number()), Slot: uint16(d.Number()), Token: d.Number(), Name: d.Bytes(), Value: d.Bytes()}
+			var l Label
+			if rest := d.Rest(); isPlainLabel(rest) {
+				end := 4 + int(rest[3])
+				l.Kind, l.Name, l.Value = LabelKind(rest[0]), rest[4:end:end], rest[end+1:end+1:end+1]
+				d = newDecoder(rest[end+1:])
+			} else {
+				l = Label{Kind: LabelKind(d.Number()), Slot: uint16(d.Number()), Token: d.Number(), Name: d.Bytes(), Value: d.Bytes()}
+			}
 			if l.Kind == inheritedAlias {
 				l.Kind, l.Inherited = Alias, true
 			}
@@ -68,6 +75,11 @@ func (ls Labels) All() iter.Seq[Label] {
 			}
 		}
 	}
+}
+
+// isPlainLabel reports whether some labels begin with one that has only a kind and a short name, as a session's aliases do.
+func isPlainLabel(ls []byte) bool {
+	return len(ls) > 4 && ls[0]|ls[3] < 0x80 && ls[1]|ls[2] == 0 && 4+int(ls[3]) < len(ls) && ls[4+int(ls[3])] == 0
 }
 
 // Has reports whether the list holds a label of this kind, name and value.

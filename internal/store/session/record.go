@@ -38,8 +38,11 @@ func appendRecord(buf []byte, r *record) []byte {
 func (r *record) parse(encoded []byte) bool {
 	d := newDecoder(encoded)
 	r.key = d.Bytes()
-	r.version, r.fence, r.deadline = d.Uint64(), d.Uint64(), time.Duration(d.Uint64())
-	r.owner, r.labels, r.value = d.Bytes(), d.Bytes(), d.Bytes()
+	numbers, le := (*[3 * 8]byte)(d.Fixed(3*8)), binary.LittleEndian
+	r.version, r.fence, r.deadline = le.Uint64(numbers[0:]), le.Uint64(numbers[8:]), time.Duration(le.Uint64(numbers[16:]))
+	var f [3][]byte
+	d.Fields(f[:])
+	r.owner, r.labels, r.value = f[0], f[1], f[2]
 	r.typ = String
 	if rest := d.Rest(); len(rest) > 0 {
 		r.typ = Type(rest[0])
