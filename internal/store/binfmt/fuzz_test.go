@@ -35,3 +35,24 @@ func FuzzReaderShortCuts(f *testing.F) {
 		}
 	})
 }
+
+func FuzzFieldsAreBytesInARow(f *testing.F) {
+	whole := AppendBytes(AppendBytes(AppendBytes(AppendBytes(nil, []byte("key")), nil), make([]byte, 128)), make([]byte, 1<<14))
+	for _, n := range []int{0, 1, 4, 5, 6, 7, 134, 135, 137, len(whole) - 1, len(whole)} {
+		f.Add(whole[:n])
+	}
+	f.Add([]byte{0x81, 0, 'x', 0})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		fast, slow := NewReader(input), NewReader(input)
+		var fields [4][]byte
+		fast.Fields(fields[:])
+		for _, got := range fields {
+			if want := slow.Bytes(); !bytes.Equal(got, want) || (got == nil) != (want == nil) || cap(got) != len(got) {
+				t.Fatalf("got %q, want %q", got, want)
+			}
+		}
+		if fast.failed != slow.failed || len(fast.rest) != len(slow.rest) {
+			t.Fatalf("it is left as %+v, want %+v", fast, slow)
+		}
+	})
+}
