@@ -3,47 +3,52 @@ package sweeper
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net"
 	"slices"
-	"time"
-
-	"github.com/redis/go-redis/v9"
+	"strconv"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/resolver"
 )
 
-const (
-	// pipelineSize commands are sent at once, on each of at most maxConnections.
-	pipelineSize   = 1024
-	maxConnections = 8
-	timeout        = 2 * time.Second
-	bufferBytes    = 4 << 10
-)
+// pipelineSize commands are sent at once, on each of at most maxConnections.
+const pipelineSize, maxConnections = 1024, 8
 
-// ask sends a command for each reservation, and returns the replies. That to one which is in use, or whose hash slot is moving, may be nil.
-func ask(ctx context.Context, leader *redis.Client, part []reservation, words func(reservation) []any) ([]any, error) {
-	pipeline := leader.Pipeline()
-	cmds, replies := make([]*redis.Cmd, len(part)), make([]any, len(part))
-	for i, r := range part {
-		cmds[i] = pipeline.Do(ctx, words(r)...)
+// askEach sends a command for each reservation, and returns the replies. That to one which is in use, or whose hash slot is moving, may be a refusal.
+func (l *link) askEach(ctx context.Context, part []reservation, add func(*pipeline, reservation)) ([]reply, error) {
+	const usualCommand = 160
+	p := pipeline{text: make([]byte, 0, len(part)*usualCommand)}
+	for _, r := range part {
+		add(&p, r)
 	}
-	pipeline.Exec(ctx) // each command has its own error
-	for i, cmd := range cmds {
-		if err := cmd.Err(); err != nil && err != redis.Nil && !redis.HasErrorPrefix(err, "EXISTS") && !redis.HasErrorPrefix(err, "TRYAGAIN moving") {
+	all, err := l.send(ctx, &p)
+	for _, r := range all {
+		if err := r.err("EXISTS", "TRYAGAIN moving"); err != nil {
 			return nil, err
 		}
-		replies[i] = cmd.Val()
 	}
-	return replies, nil
+	return all, err
 }
 
-// keep makes s.kept hold a client for the present leader of each of the groups, and no other.
+// ask sends one command.
+func (l *link) ask(ctx context.Context, name string, arguments ...[]byte) (reply, error) {
+	var p pipeline
+	p.add(name, arguments...)
+	all, err := l.send(ctx, &p)
+	if err != nil {
+		return nil, err
+	}
+	return all[0], all[0].err()
+}
+
+// ownGroup returns its number, as an argument.
+func (s *sweeper) ownGroup() []byte { return strconv.AppendInt(nil, int64(s.Group), 10) }
+
+// keep makes s.kept hold a link to the present leader of each of the groups, and no other.
 func (s *sweeper) keep(groups []int) error {
 	for group, leader := range s.kept {
-		if !slices.Contains(groups, group) || leader.Options().Addr != s.Routes().Route(group).LeaderAddr() {
-			leader.Close()
+		if !slices.Contains(groups, group) || leader.addr != s.Routes().Route(group).LeaderAddr() {
+			leader.close()
 			delete(s.kept, group)
 		}
 	}
@@ -59,15 +64,15 @@ func (s *sweeper) keep(groups []int) error {
 	return nil
 }
 
-// dial makes a client of a group's leader, which connects at its first command.
-func (s *sweeper) dial(group int) (*redis.Client, error) {
+// dial makes a link to a group's leader, which connects at its first command.
+func (s *sweeper) dial(group int) (*link, error) {
 	addr := s.Routes().Route(group).LeaderAddr()
 	config, login, err := s.Credentials(group, fleet.HostOf(addr))
 	if err != nil {
 		return nil, err
 	}
 	names, dialer := cmp.Or(s.Names, resolver.Default), net.Dialer{Timeout: timeout}
-	guarded := func(ctx context.Context, _, addr string) (conn net.Conn, err error) {
+	connect := func(ctx context.Context) (conn net.Conn, err error) {
 		if config == nil {
 			conn, err = names.Dial(ctx, dialer, addr)
 		} else {
@@ -76,21 +81,26 @@ func (s *sweeper) dial(group int) (*redis.Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &guardedConn{Conn: conn}, nil
+		err = s.logIn(conn, group, login)
+		if err != nil {
+			conn.Close()
+		}
+		return conn, err
 	}
-	return redis.NewClient(&redis.Options{
-		Addr: addr, Dialer: guarded, Username: login.User, Password: login.Password, Protocol: 2, DisableIdentity: true,
-		PoolSize: maxConnections, MaxRetries: -1, DialerRetries: 1, DialTimeout: timeout, ReadTimeout: timeout,
-		ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
-		OnConnect: func(ctx context.Context, conn *redis.Conn) error {
-			if s.Proof == nil {
-				return nil
-			}
-			err := conn.Do(ctx, "CLIENT", "SWEEPER", s.Proof(group)).Err()
-			if _, refused := errors.AsType[redis.Error](err); refused {
-				return nil // the checks need no proof, and it will refuse the revocations
-			}
-			return err
-		},
-	}), nil
+	return &link{addr: addr, connect: connect}, nil
+}
+
+func (s *sweeper) logIn(conn net.Conn, group int, login fleet.Login) error {
+	var p pipeline
+	if login.User != "" {
+		p.add("AUTH", []byte(login.User), []byte(login.Password))
+	}
+	if s.Proof != nil {
+		p.add("CLIENT", []byte("SWEEPER"), []byte(s.Proof(group))) // if that is refused, so are the revocations, but the checks need no proof
+	}
+	all, err := exchange(conn, &p)
+	if err != nil || login.User == "" {
+		return err
+	}
+	return all[0].err()
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
-	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/internal/store/session"
@@ -90,36 +90,38 @@ func (s *sweeper) visit(ctx context.Context, group int, sh share) error {
 		if err != nil {
 			return err
 		}
-		defer dialled.Close()
+		defer dialled.close()
 		leader, most = dialled, pipelineSize // on that one connection
 	}
 	var unused []reservation
 	for _, page := range sh.pages {
-		verdicts, err := leader.Do(ctx, "ALIAS.CHECK", []byte(page)).Text()
-		if err != nil && !redis.HasErrorPrefix(err, "unknown command") {
+		answer, err := leader.ask(ctx, "ALIAS.CHECK", page)
+		if answer == nil || answer.err("ERR") != nil { // without a hint, it tries them all
 			return err
 		}
+		verdicts, _, _ := answer.cutText()
 		unused = appendUnused(unused, page, verdicts)
 	}
 	s.inUse.Add(int64(sh.count - len(unused)))
 	atOnce := stride(len(unused), sh.count)
 	atOnce = max(atOnce*len(unused)/sh.count, atOnce/unusedShare)
 	return s.inWaves(unused, min(atOnce, most), func(part []reservation) error {
-		byGroup, err := s.lookUp(ctx, part)
+		part, err := s.lookUp(ctx, part)
 		if err != nil {
 			return err
 		}
-		return s.free(ctx, leader, byGroup[group])
+		owners := s.Routes().Keyspace
+		return s.free(ctx, leader, slices.DeleteFunc(part, func(r reservation) bool { return owners.OwnerOfKey(r.key) != group }))
 	})
 }
 
 // appendUnused appends those of a page that are not said to be carried, with only their aliases set.
 // The verdicts have come from an address that was only a hint, so there may be any number.
-func appendUnused(unused []reservation, page session.Claims, verdicts string) []reservation {
+func appendUnused(unused []reservation, page session.Claims, verdicts []byte) []reservation {
 	i := 0
 	for _, alias := range page.All() {
 		if i >= len(verdicts) || verdicts[i] == 0 {
-			unused = append(unused, reservation{alias: string(alias)})
+			unused = append(unused, reservation{alias: alias})
 		}
 		i++
 	}

@@ -62,7 +62,7 @@ func (su suspects) batches(yield func([]reservation) bool) {
 	for space, bitmaps := range su {
 		for block, bitmap := range bitmaps {
 			for ; bitmap != 0; bitmap &= bitmap - 1 {
-				batch = append(batch, reservation{alias: space.Alias(block*64 + uint64(bits.TrailingZeros64(bitmap)))})
+				batch = append(batch, reservation{alias: []byte(space.Alias(block*64 + uint64(bits.TrailingZeros64(bitmap))))})
 			}
 			if len(batch) >= suspectsAtOnce {
 				if !yield(batch) {
@@ -136,19 +136,18 @@ func (s *sweeper) sweepPools(ctx context.Context) (listing time.Duration, _ erro
 	return listing, failure
 }
 
-var errNotAPage = errors.New("what answers at the leader's address is not a voter of this version")
-
 // strikeCarried asks each group which values it carries. Those that do not say are taken out of groups.
 func (s *sweeper) strikeCarried(ctx context.Context, unused suspects, groups map[int]bool) error {
 	var mu sync.Mutex
 	return s.inEach(groups, func(group int) error {
-		for cursor, pages := "", 0; pages == 0 || cursor != ""; pages++ {
-			reply, err := s.kept[group].Do(ctx, "POOL.CARRIED", s.Group, cursor).StringSlice()
-			if err != nil || len(reply) != 2 || pages > maxPages {
-				return cmp.Or(err, errNotAPage)
+		for cursor, pages := []byte(nil), 0; pages == 0 || len(cursor) > 0; pages++ {
+			answer, err := s.kept[group].ask(ctx, "POOL.CARRIED", s.ownGroup(), cursor)
+			next, page, ok := answer.pair()
+			if !ok || pages > maxPages {
+				return cmp.Or(err, errBadReply)
 			}
 			mu.Lock()
-			cursor, err = reply[0], unused.strike([]byte(reply[1]))
+			cursor, err = next, unused.strike(page)
 			mu.Unlock()
 			if err != nil {
 				return err
@@ -176,7 +175,7 @@ func (s *sweeper) inEach(groups map[int]bool, step func(group int) error) error 
 	for i, group := range numbers {
 		if failures[i] != nil {
 			first = cmp.Or(first, fmt.Errorf("group %d: %w", group, failures[i]))
-			s.kept[group].Close()
+			s.kept[group].close()
 			delete(s.kept, group)
 			delete(groups, group)
 		}
@@ -186,14 +185,15 @@ func (s *sweeper) inEach(groups map[int]bool, step func(group int) error) error 
 
 // freeSuspects frees those that are unused and past their grace, if they are for the sessions of some groups.
 func (s *sweeper) freeSuspects(ctx context.Context, batch []reservation, groups map[int]bool) error {
-	byGroup := map[int][]reservation{}
+	owners, byGroup := s.Routes().Keyspace, map[int][]reservation{}
 	for part := range slices.Chunk(batch, pipelineSize) {
 		found, err := s.lookUp(ctx, part)
 		if err != nil {
 			return errors.Join(err, s.keep(nil))
 		}
-		for group, share := range found {
-			byGroup[group] = append(byGroup[group], share...)
+		for _, r := range found {
+			group := owners.OwnerOfKey(r.key)
+			byGroup[group] = append(byGroup[group], r)
 		}
 	}
 	return s.inEach(groups, func(group int) error {

@@ -29,8 +29,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-	"github.com/redis/go-redis/v9/logging"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/internal/config/fleet"
@@ -71,8 +69,8 @@ type sweeper struct {
 	panel   panel
 	planner planner
 	ages    ages
-	// kept has a client for this group and for each of the panel.
-	kept map[int]*redis.Client
+	// kept has a link to this group and to each of the panel.
+	kept map[int]*link
 	// These count what the present sweep has cost.
 	inUse atomic.Int64
 	dials int
@@ -81,12 +79,11 @@ type sweeper struct {
 }
 
 func newSweeper(cfg Config) *sweeper {
-	return &sweeper{Config: cfg, kept: map[int]*redis.Client{}, asking: make(chan struct{}, maxConnections)}
+	return &sweeper{Config: cfg, kept: map[int]*link{}, asking: make(chan struct{}, maxConnections)}
 }
 
 // Run sweeps whenever this voter leads a group that has unused reservations, until the context ends.
 func Run(ctx context.Context, cfg Config) {
-	logging.Disable() // or go-redis would print each failed dial among the voter's log lines
 	var pools sync.WaitGroup
 	defer pools.Wait()
 	pools.Go(func() { newSweeper(cfg).runPools(ctx) })
@@ -97,7 +94,7 @@ func Run(ctx context.Context, cfg Config) {
 		interval = quietInterval
 		if err != nil && ctx.Err() == nil {
 			s.Log.Info("some unused aliases could not be swept, and will be tried again", "error", err)
-			s.keep(nil) // new clients take the latest credentials
+			s.keep(nil) // new links take the latest credentials
 		} else if s.planner.unused > 0 && time.Now().After(s.planner.restUntil) {
 			interval = busyInterval
 		} else if len(s.kept) == 0 && s.Leads != nil {
@@ -138,19 +135,19 @@ func (s *sweeper) step(ctx context.Context) error {
 
 // survey asks each group of the panel how many of this group's aliases its sessions carry.
 func (s *sweeper) survey(ctx context.Context, reserved []int) (found survey, failure error) {
-	answers := make([]*redis.Cmd, len(s.panel.groups))
+	answers, failures := make([]reply, len(s.panel.groups)), make([]error, len(s.panel.groups))
 	var asking errgroup.Group
 	for i, group := range s.panel.groups {
 		asking.Go(func() error {
-			answers[i] = s.kept[group].Do(ctx, "ALIAS.CARRIED", s.Group)
+			answers[i], failures[i] = s.kept[group].ask(ctx, "ALIAS.CARRIED", s.ownGroup())
 			return nil
 		})
 	}
 	asking.Wait()
 	for i, group := range s.panel.groups {
-		carried, err := answers[i].Int()
-		if err != nil {
-			failure = cmp.Or(failure, fmt.Errorf("group %d: %w", group, err))
+		carried, ok := answers[i].number()
+		if !ok {
+			failure = cmp.Or(failure, fmt.Errorf("group %d: %w", group, cmp.Or(failures[i], errBadReply)))
 			continue
 		}
 		found.reserved += reserved[group]

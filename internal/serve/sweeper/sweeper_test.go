@@ -9,19 +9,21 @@ import (
 )
 
 func TestAReplyOfAnyShapeIsSurvived(t *testing.T) {
-	for _, reply := range []any{nil, "0", []any{}, []any{"key"}, []any{"key", []any{"x"}}, []any{int64(0), "token"}} {
-		if _, ok := parseReservation("alias", reply); ok {
-			t.Errorf("%v was taken for a reservation", reply)
+	for _, text := range []string{"$-1", "*-1", "*0", ":2", "-ERR no", "*1\r\n$1\r\nk", "*2\r\n:1\r\n$1\r\nt", "*2\r\n$1\r\nk\r\n*1\r\n:1", "*2\r\n$-1\r\n$-1"} {
+		r := reply(text + "\r\n")
+		_, _, isText := r.cutText()
+		if _, _, isPair := r.pair(); isPair || isText {
+			t.Errorf("%q was taken for a reservation, or a receipt", r)
 		}
 	}
-	if r, ok := parseReservation("alias", []any{"key", "token"}); !ok || r != (reservation{alias: "alias", key: "key", token: "token"}) {
-		t.Errorf("got %v, %v", r, ok)
+	if key, token, ok := reply("*2\r\n$3\r\nkey\r\n$5\r\ntoken\r\n").pair(); !ok || string(key) != "key" || string(token) != "token" {
+		t.Errorf("got %q, %q, %v", key, token, ok)
 	}
 	page := session.Claims{}.Append([]byte("k"), []byte("a")).Append([]byte("k"), []byte("b"))
 	for verdicts, want := range map[string]string{"": "ab", "\x01": "b", "\x00\x01": "a", "\x01\x01\x00\x00": ""} {
 		got := ""
-		for _, r := range appendUnused(nil, page, verdicts) {
-			got += r.alias
+		for _, r := range appendUnused(nil, page, []byte(verdicts)) {
+			got += string(r.alias)
 		}
 		if got != want {
 			t.Errorf("with the verdicts %q the unused are %q, want %q", verdicts, got, want)

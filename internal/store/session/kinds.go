@@ -67,7 +67,7 @@ func init() {
 		Guard:  {perform: (*Store).guard, level: 2, levelOf: (*Op).levelOfGuard, subject: watchedKeys},
 		Atomic: {perform: (*Store).atomic, check: (*Op).checkAtomic, level: 2, levelOf: (*Op).levelOfParts, subject: manyKeys, weight: byParts},
 
-		Reserve:        {perform: (*Store).reserve, level: 1, levelOf: (*Op).levelOfReservation, subject: oneKey, traits: limited | adds},
+		Reserve:        {perform: (*Store).reserve, level: 1, subject: oneKey, traits: limited | adds},
 		Revoke:         {perform: (*Store).revoke, level: 1, subject: oneKey, traits: limited | frees},
 		Release:        {perform: (*Store).release, level: 1, subject: oneKey, traits: counts | frees},
 		NoteRecoveries: {perform: (*Store).noteRecoveries, level: RecoveriesLevel},

@@ -35,7 +35,9 @@ func (op *Op) Level() int {
 	}
 	spec := &kinds[op.Kind]
 	level := spec.level
-	if spec.levelOf != nil {
+	if op.Kind == Reserve {
+		level = max(level, op.levelOfReservation())
+	} else if spec.levelOf != nil {
 		rare := *op // so that the other kinds' ops do not escape to the heap
 		level = max(level, spec.levelOf(&rare))
 	}
