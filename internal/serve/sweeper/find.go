@@ -103,9 +103,7 @@ func (s *sweeper) visit(ctx context.Context, group int, sh share) error {
 		unused = appendUnused(unused, page, verdicts)
 	}
 	s.inUse.Add(int64(sh.count - len(unused)))
-	atOnce := stride(len(unused), sh.count)
-	atOnce = max(atOnce*len(unused)/sh.count, atOnce/unusedShare)
-	return s.inWaves(unused, min(atOnce, most), func(part []reservation) error {
+	return s.inWaves(ctx, unused, min(stride(len(unused), sh.count), most), func(part []reservation) error {
 		part, err := s.lookUp(ctx, part)
 		if err != nil {
 			return err

@@ -10,14 +10,23 @@ import (
 
 type reservation struct{ alias, key, token []byte }
 
+// calmPipelines are under way at once while the sweeper keeps up. A few long ones cost less than many short ones.
+const calmPipelines = 2
+
 // inWaves takes a step for some reservations, so many at a time.
-func (s *sweeper) inWaves(all []reservation, atOnce int, step func(part []reservation) error) (failure error) {
+func (s *sweeper) inWaves(ctx context.Context, all []reservation, atOnce int, step func(part []reservation) error) (failure error) {
+	places := int64(1)
+	if atOnce < pipelineSize {
+		places = maxConnections / calmPipelines
+	}
 	for wave := range slices.Chunk(all, atOnce) {
 		var parts errgroup.Group
 		for part := range slices.Chunk(wave, pipelineSize) {
-			s.asking <- struct{}{}
 			parts.Go(func() error {
-				defer func() { <-s.asking }()
+				if err := s.asking.Acquire(ctx, places); err != nil {
+					return err
+				}
+				defer s.asking.Release(places)
 				return step(part)
 			})
 		}

@@ -97,7 +97,7 @@ func (p *planner) choose(s survey, now time.Time) (_ extent, pays bool) {
 	return untidyGroups, false
 }
 
-// stride returns how many reservations to ask one group about at once, given how many were unused of some. Other clients'
+// stride returns how many reservations to have one group revoke at once, given how many were unused of some. Other clients'
 // writes wait behind those, so they are few while the sweeper keeps up. The further it falls behind, the more it takes.
 func stride(unused, of int) int {
 	const fewest, doublings = 128, 6

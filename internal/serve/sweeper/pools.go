@@ -197,6 +197,6 @@ func (s *sweeper) freeSuspects(ctx context.Context, batch []reservation, groups 
 		}
 	}
 	return s.inEach(groups, func(group int) error {
-		return s.inWaves(byGroup[group], pipelineSize, func(part []reservation) error { return s.free(ctx, s.kept[group], part) })
+		return s.inWaves(ctx, byGroup[group], pipelineSize, func(part []reservation) error { return s.free(ctx, s.kept[group], part) })
 	})
 }

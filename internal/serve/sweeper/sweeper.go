@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/resolver"
@@ -74,12 +75,12 @@ type sweeper struct {
 	// These count what the present sweep has cost.
 	inUse atomic.Int64
 	dials int
-	// asking has a token for each pipeline that is under way.
-	asking chan struct{}
+	// asking bounds the pipelines that are under way.
+	asking *semaphore.Weighted
 }
 
 func newSweeper(cfg Config) *sweeper {
-	return &sweeper{Config: cfg, kept: map[int]*link{}, asking: make(chan struct{}, maxConnections)}
+	return &sweeper{Config: cfg, kept: map[int]*link{}, asking: semaphore.NewWeighted(maxConnections)}
 }
 
 // Run sweeps whenever this voter leads a group that has unused reservations, until the context ends.
