@@ -168,6 +168,7 @@ and for [each series of runs](runs).
 - [standard-load](standard-load.md): The standard load, and the floor
 - [stretching](stretching.md): Stretching rounds on a crowded machine
 - [what-every-copy-pays](what-every-copy-pays.md): What each of the five copies pays for a command
+- [what-is-left-to-trim](what-is-left-to-trim.md): What is left to trim in a command
 - [where-the-time-goes-on-separate-machines](where-the-time-goes-on-separate-machines.md): Where the time goes on separate machines
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes
 - [whole-carrier](whole-carrier.md): The whole carrier, with witnesses

@@ -40,3 +40,33 @@ Once a quarter of the reservations were unused it sent eight pipelines of 1,024 
 
 It now asks each group about 128 at a time. That doubles for each further twelfth that it finds unused, up to the old 8,192 at three quarters, so it still keeps up with any churn.
 The price is that under very fast churn more reservations are unused at one time. [aligned-rounds.md](aligned-rounds.md) has the timings.
+
+## Hints by the page
+
+In the carrier's load a sweep begins after four minutes, so no row had ever timed one. Eight groups of 10,000 sessions are swept all the time.
+These ran at 500,000 commands a second, on a virtual machine with 32 AMD EPYC cores that ran nothing else. The load leaves 22,000 aliases unused in a second.
+
+    tools/measure/targets.sh carrier --sessions 10000 --rate 500000 --warmup 7s --duration 10s
+
+| two runs of each | the servers' cores | write p99, ms |
+|---|---|---|
+| no sweeper | 14.2, 13.4 | 20, 20 |
+| before | 15.9, 15.6 | 25, 26 |
+| hints by the page | 15.5, 15.0 | 26, 27 |
+
+So the sweeper took 3.8 µs of each command, or 85 for each alias that it freed. It listed four reservations for that one, each with a signed token, asked about all four, and then revoked and released it.
+
+| change | why |
+|---|---|
+| It lists from its own voter's memory, and asks about 1,024 in one `ALIAS.CHECK`, which takes no round | Three commands are left of six and four items. **We had expected that to be two thirds of the cost, and it was a quarter** |
+| It writes its commands itself, and leaves replies as they have come | A profile of the first step had three quarters of the cost in the leaders, and two fifths of that in go-redis and its garbage. The guard that go-redis needed went too |
+| It has two pipelines of 128 under way, in place of eight of 32 | As many writes wait, in a quarter of the packets |
+
+**The protocol is unchanged.** Both hints read only what one voter has applied. A wrong one delays a release, or causes a revocation that fails. A group that does not know `ALIAS.CHECK` is simply asked to revoke them all.
+
+| not built | why |
+|---|---|
+| signing the token in the sweeper, to save `ALIAS.GET` | It would issue tokens for reservations that have no receipt yet |
+| a list of the aliases that sessions have dropped | The hints now take 2 µs an alias, and a crashed writer or a new leader would still need them |
+| one op that revokes a page, and one that releases it | It would leave about 12 µs an alias, most of it the five copies' own work. It needs a feature level and a second path for groups below it, and its keys span hash slots, which no write's may |
+| answering as a read when the hash slot's revoked token is high enough already | It would spare nine revocations in ten their entry, or about 3 µs an alias, for a new rule |

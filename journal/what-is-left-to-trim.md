@@ -1,0 +1,49 @@
+# What is left to trim in a command
+<!-- topic: speed -->
+
+**Chosen:** replies, ops and labels are decoded in fewer steps, and the generator makes and checks values more cheaply. That saves a few percent. **We found no large saving in the path of a command,** apart from [the sweeper](sweeper.md#hints-by-the-page).
+
+## The problem
+`carrier` needs the servers and the client to take about 24 µs a command together, and they take 30 to 36. We looked for work that need not be done at all.
+The machines had no counters of cycles. So each change alone is given as its share of `perf`'s samples on crowded cores, under the standard load with JSON values.
+
+## Each change alone
+| change | share of its process, before | after |
+|---|--:|--:|
+| the generator fills a template in whole words, with no call for each field | 4.4% | 2.6% |
+| it keeps each write's hash with the write, so a read that meets a write in flight need not make the value again | 1.8% | 0.7% |
+| it parses an alias's numbers, in place of printing them again | 1.1% | 0.8% |
+| the client reads a session in place, and its error no longer escapes to the heap | 9.3% | 6.6% |
+| the store takes an op's five fields in one call, and a plain label in one step. This is a share of a follower's store | 9.5% | 8.4% |
+
+The two profiles had stores of different sizes, and the second had more packets, so these overstate the gain. The values are the same bytes, which a golden file pins, and every check is as strict.
+
+On an idle machine with 32 AMD EPYC cores, `carrier --sessions 30000 --rate 650000 --duration 4s` ran old and new in turn:
+
+| cores | before | after |
+|---|---|---|
+| client and generator | 7.41, 6.84, 7.02 | 6.95, 6.84, 6.69 |
+| servers | 15.4, 15.3, 16.0 | 15.6, 15.5, 15.3 |
+| stolen by the host | 4.2, 3.0, 0.4 | 2.0, 1.3, 3.7 |
+
+Both are within the noise. The first run failed calls.
+
+## What stands in the way
+Counted by source line, the client's largest is the prefetch instruction, at 10%, and the next is a line of `memmove`, at 1.5%. No other has 0.8%. In a leader and a follower the prefetch has 2.5 and 3%, and no other line over 1.1%.
+
+| what we weighed | at most, µs a command | why it was left |
+|---|--:|---|
+| a follower that patches records in place | 0.2 | A diff is against the session as it was before the entry, so a base would have to be saved whenever an expiry or an earlier write changed it |
+| a follower that keeps what its check has unpacked | 0.15 | It is out of the cache by then |
+| a call of five cache lines in place of seven | 0.1 | Its rare fields would need an object of their own |
+| a pipeline that keeps its idle calls, with no `sync.Pool` | 0.2 | The steps of look-ups and creates begin on other goroutines |
+| no empty map for a session's tags | 0.1 | Programs may write to it |
+| a flat index of hash tags | 0.25 | It gains only where a million keys share one tag, as the generator's do |
+| replies that point into the store until their receipt | 0.15 | Every write would have to know which records are lent |
+
+**What grows with the store** is mostly not its misses of the cache. [At full size](what-every-copy-pays.md#nine-million-sessions-are-still-slower-than-a-few) checkpoints took 2 to 4 µs a command, and fresh huge pages 1.3. Two thirds of a checkpoint are in the two libraries that compress it.
+
+**Go's monitor thread** took 9 to 14% of followers and witnesses on a crowded machine with a slow disk, and looked like the answer. But it hurries only after a system call or a run of 10 ms, and in `four` on an idle machine it had under 2.5%.
+
+**In `four`,** leaders have 55% of the servers' samples, witnesses 25 and followers 19. A third of a leader's is the kernel's sending and receiving, one packet each way for a call.
+Its leaders have [porters](porters.md#with-that-rule), which were measured to cost 13 µs a command and to halve the p99. That is about what the row has gained in CPU since release 6.
