@@ -146,6 +146,7 @@ and for [each series of runs](runs).
 - [compression](compression.md): Compressing entries and snapshots
 - [eight-groups](eight-groups.md): The carrier has eight groups
 - [event-loop](event-loop.md): One event loop, and a voter that wakes one thread
+- [fewer-bytes-at-full-size](fewer-bytes-at-full-size.md): Fewer bytes at full size
 - [fleet-latency](fleet-latency.md): Latency in a whole fleet
 - [homes](homes.md): Homes: leading hash slots from their clients' site
 - [idle-groups](idle-groups.md): Idle groups whose sessions can expire

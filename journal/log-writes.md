@@ -129,5 +129,5 @@ append in the same benchmark was 8.0, 8.2 and 12.2 ms, on the EPYC. Reuse has si
 A sync is three requests on this disk: the data, the inode and a flush. The inode is written only for its modification time, and only because this file system has no journal.
 `sync_file_range` and a bare flush would leave it out. That is durable only if the blocks are written, unshared extents of a file system that overwrites in place, and no interface promises that they stay so. **So it was not taken.**
 
-With [compressed](compression.md) entries, a busy log's records are small enough to get zeros ahead. Without those, `half --values json` had medians of 11.6, 10.1 and 10.0 ms, against 10.4, 9.2 and 9.8. So they stay.
+With [compressed](compression.md) entries, a busy log's records are small enough to get zeros ahead. Without those, `half --values json` had medians of 11.6, 10.1 and 10.0 ms, against 10.4, 9.2 and 9.8. So they stay, [except in a large log](fewer-bytes-at-full-size.md).
 A lead: fill the next segment with zeros in the background, so that no append does.

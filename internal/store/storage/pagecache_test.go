@@ -15,6 +15,7 @@ type pageCache struct {
 	storage.FS
 	blocks map[uint64]map[int64]bool // by inode
 	reads  int                       // of blocks that were written in part, and were not cached
+	zeroed int64                     // bytes
 }
 
 type inner = storage.Folder
@@ -76,6 +77,7 @@ func (f *cachedFile) WriteAt(data []byte, at int64) (int, error) {
 
 func (f *cachedFile) Zero(from, to int64) error {
 	f.touch(from, to)
+	f.cache.zeroed += to - from
 	return f.File.Zero(from, to)
 }
 
@@ -112,6 +114,35 @@ func TestALargeLogLeavesThePageCacheAndItsSparesAreNotReadBack(t *testing.T) {
 		}
 		if isFew := cached < 8*segment; isFew != large || cache.reads > 0 {
 			t.Errorf("with large %v, %d KiB are cached, and writes had to read %d blocks", large, cached>>10, cache.reads)
+		}
+	}
+}
+
+func TestOnlyALargeLogOfLargeRecordsGoesWithoutZerosAhead(t *testing.T) {
+	for _, c := range []struct {
+		large, zeros bool
+		record       int
+	}{{false, true, 4 * block}, {true, true, block / 4}, {true, false, 4 * block}} {
+		cache := &pageCache{FS: memfs.New(), blocks: map[uint64]map[int64]bool{}}
+		w := populate(t, open(cache, "data", 1))
+		w.dir.SegmentBytes, w.dir.AheadBytes = 32*block, 1<<20
+		if c.large {
+			w.dir.CachedBytes = 0
+		}
+		const records = 1000
+		for i := range records {
+			if i == records/2 {
+				cache.zeroed = 0 // by now it has used up its spares
+			}
+			last := w.saved.last()
+			r := storage.Record{Term: last.Term, Entries: entries(last.Term, last.Index+1, last.Index+1)}
+			r.Entries[0].Data = bytes.Repeat([]byte{1}, 1+i%2*c.record)
+			check(t, w.own.Append(r))
+			w.saved = w.saved.with(r)
+		}
+		expect(t, w.dir, w.saved)
+		if cache.zeroed > 0 != c.zeros {
+			t.Errorf("%+v: it wrote %d zeros", c, cache.zeroed)
 		}
 	}
 }
