@@ -36,11 +36,13 @@ func (c *loadCmd) runAccounted(l *lab) error {
 	var check report.Check
 	a.record("reading back", func() *report.Result { check = l.verify(b); return nil })
 	close(stop)
+	whole := span(a.take())
 
-	fmt.Printf("forming\n  seated, s: %s\n", tail(a.phases[0].last().seatings()))
+	fmt.Printf("forming\n  seated, s: %s\n", tail(whole.last().seatings()))
 	for _, p := range a.phases {
 		p.print(c.Timeline)
 	}
+	fmt.Printf("checkpoints\n  took, s: %s\n", tail(whole.checkpoints()))
 	fmt.Printf("check %v\n", check)
 	return check.Err()
 }
@@ -79,7 +81,7 @@ func (p phase) print(timeline bool) {
 	line("disk, a second", busy.disk())
 	line("written, MB a second", busy.writers())
 	line("p50/p99 ms", busy.waits())
-	line("checkpoints took, s", tail(p.checkpoints()))
+	line("checkpoints under way", fmt.Sprint(p.span[0].checkpointing(), " at first, and then ", busy.last().checkpointing()))
 	line("new terms", listed(p.terms(), func(n uint64) string { return fmt.Sprint(n) }))
 	for i := 2; timeline && i <= len(p.span); i++ {
 		s := p.span[i-2 : i]

@@ -89,8 +89,7 @@ func (s *sampler) take() []sample {
 
 func (v *voterSample) read() {
 	drafts, _ := filepath.Glob(filepath.Join(v.Data, "*", "*.snapshot.new"))
-	replies, _ := filepath.Glob(filepath.Join(v.Data, "*", "*.annex.new"))
-	v.cost, v.checkpointing = scheduled(v.Pid()), len(drafts)+len(replies) > 0
+	v.cost, v.checkpointing = scheduled(v.Pid()), len(drafts) > 0
 	if proc, err := procfs.NewProc(v.Pid()); err == nil {
 		io, _ := proc.IO()
 		v.written = max(v.written, io.WriteBytes)

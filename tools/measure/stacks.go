@@ -6,17 +6,21 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"syscall"
 )
 
 // stackHertz is low, so that sampling a full machine does not tip it over.
 const stackHertz = 29
+
+// idle is left out, since the kernel counts it better.
+const idle = "idle"
 
 // uses name what a core was doing. The first that matches any function on its stack counts.
 var uses = []struct {
 	name      string
 	functions *regexp.Regexp
 }{
-	{"", regexp.MustCompile(`(default_idle|pv_native_safe_halt|poll_idle)\n.*(default_idle|cpuidle|do_idle)`)},
+	{idle, regexp.MustCompile(`(default_idle|pv_native_safe_halt|poll_idle)\n.*(default_idle|cpuidle|do_idle)`)},
 	{"fresh memory", regexp.MustCompile(`handle_mm_fault|madvise|khugepaged`)},
 	{"checkpoints", regexp.MustCompile(`\(\*Writer\)\.Checkpoint`)},
 	{"disk", regexp.MustCompile(`ext4|blk_|virtblk|fadvise|\(\*Writer\)\.Append`)},
@@ -30,6 +34,7 @@ var uses = []struct {
 // recordStacks samples every core into a file until the function that it returns is called. Without perf it does nothing.
 func recordStacks(file string) (stop func()) {
 	perf := exec.Command("perf", "record", "-q", "-a", "-g", "-N", "-B", "-e", "cpu-clock", "-F", fmt.Sprint(stackHertz), "-o", file)
+	perf.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if perf.Start() != nil {
 		return func() {}
 	}
@@ -54,6 +59,6 @@ func usesOfCores(file string, seconds float64) string {
 			}
 		}
 	}
-	delete(cores, "")
+	delete(cores, idle)
 	return listed(cores, func(n float64) string { return fmt.Sprintf("%.1f", n) })
 }

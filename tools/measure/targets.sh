@@ -1,6 +1,7 @@
 #!/bin/bash
 # Measures one of the loads for which docs/evidence states a target: targets.sh ROW [FLAGS OF THE LOAD]
 # Each has a fresh fleet, TLS, real syncs and uneven keys, and every answer is checked.
+# `carrier --account 600000,850000 --duration 25s` offers those rates in turn, and says where the time went.
 # A flag overrides the row's own, as in `half --values json --clients 200` or `carrier --values noise --rate 500000`.
 #
 # MUSTER names another build of the voters, such as the last release's. MEASURE names a build of this tool.
