@@ -63,6 +63,9 @@ var failoverMutants = []mutant{
 	{"a promiser waits though others left while it read", "TestAPromiserGivesUpIfOthersLeftWhileItReadItsLog", []edit{
 		{"protocol/voter/promiser.go", " || !p.backlog.Over()", ""},
 	}},
+	{"a zone that returns waits for the third voter's snapshot", "TestAZoneThatReturnsDoesNotWaitForALaggardsFounding", []edit{
+		{"protocol/voter/promiser.go", "p.replaceable && p.sentSessions", "false && p.sentSessions"},
+	}},
 	{"a learner's copy is never refused", "TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies", []edit{
 		{"tuning/timers/handoff.go", "heirAt != 0 && heardAt > heirAt", "heirAt < 0"},
 	}},
