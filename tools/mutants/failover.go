@@ -176,6 +176,9 @@ var failoverMutants = []mutant{
 	{"a leader whose machine has become slow waits for the next comparison", "TestABusyLeaderMovesOnlyToAQuickerMachine", []edit{
 		{"tuning/succession/succession.go", "(outdone || ", "(outdone && false || "},
 	}},
+	{"a busy leader returns to any voter that is preferred to it", "TestABusyLeaderReturnsOnlyToItsFirstChoice", []edit{
+		{"tuning/succession/succession.go", "!isHeavy(s.Load.Own)", "true"},
+	}},
 	{"a busy leader returns to a slow machine", "TestABusyLeaderMovesOnlyToAQuickerMachine", []edit{
 		{"tuning/succession/succession.go", "table.machines.slower(s.preferred.Slot, s.Me.Slot)", "false"},
 	}},

@@ -75,6 +75,21 @@ func TestABusyLeaderMovesOnlyToAQuickerMachine(t *testing.T) {
 	}
 }
 
+func TestABusyLeaderReturnsOnlyToItsFirstChoice(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		kill(a, b)
+		w.Await("another leads", c.leads)
+		each([]*Process{c, d, e}, func(p *Process) { p.Load.Own = 1 })
+		restart(&b)
+		seated(w, b)
+		w.Throughout(2*w.Timing.Settle, "it stays", c.leads)
+		restart(&a)
+		w.Await("the first choice leads", a.leads)
+	})
+}
+
 // Its syncs are the longest part of its rounds, but they are not what holds its pings up.
 func TestABusyLeaderIsBlamedOnlyForItsDisk(t *testing.T) {
 	scenario(t, func(w *World) {

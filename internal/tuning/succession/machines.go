@@ -65,16 +65,17 @@ func (t *machineTable) quicker(other, leader int) bool {
 
 // slower reports whether another machine would do a busy leader's work more slowly. The pings of any other leader can tell.
 func (t *machineTable) slower(other, leader int) bool {
-	return t.reported(other, leader) && t.isHeavy() && slowerBy*t.worst(other) < t.best(leader)
+	return t.reported(other, leader) && isHeavy(t.work) && slowerBy*t.worst(other) < t.best(leader)
 }
 
-func (t *machineTable) isHeavy() bool { return bursts*t.work >= 1 }
+// isHeavy reports whether so much work delays a leader's pings on any machine.
+func isHeavy(work float64) bool { return bursts*work >= 1 }
 
 // outdo reports whether some machine, as it was measured, is much quicker than a busy leader's own has become.
 func (t *machineTable) outdo(leader int, now pace.Load) bool {
 	for other := range t.least {
 		if other != leader && t.reported(other, leader) && t.worst(other) > quickerBy*t.speed(machine{now.Room, 1 - now.Stolen}) {
-			return t.isHeavy()
+			return isHeavy(t.work)
 		}
 	}
 	return false

@@ -109,7 +109,7 @@ func (s *Succession) Review(healthy []roster.Incarnation, leader Standing) {
 func (s *Succession) yieldToPreferred(healthy []roster.Incarnation, leader Standing) {
 	healthy = slices.DeleteFunc(healthy, func(i roster.Incarnation) bool { return i != s.Me && s.Pinger.avoids(i) })
 	switch {
-	case !leader.Ready || s.Rounds.QuorumIsSlow() || slices.Index(healthy, s.Me) < 1 || s.beingReplaced(healthy[0]):
+	case !leader.Ready || s.Rounds.QuorumIsSlow() || slices.Index(healthy, s.Me) < 1 || s.beingReplaced(healthy[0]) || !s.isWorthReturning(healthy[0].Slot):
 		s.preferred = roster.Incarnation{}
 	case healthy[0] != s.preferred:
 		s.preferred, s.preferredAt = healthy[0], s.Now
@@ -123,6 +123,12 @@ func (s *Succession) yieldToPreferred(healthy []roster.Incarnation, leader Stand
 		s.preferredAt = s.Now + s.Timing.Settle
 		s.measure(measuringReturn)
 	}
+}
+
+// isWorthReturning reports whether to return to a slot that is preferred to this one. A busy leader's handover
+// delays many calls, and only the first choices are spread over the hosts. So it goes to that one, or home.
+func (s *Succession) isWorthReturning(slot int) bool {
+	return !isHeavy(s.Load.Own) || slot == s.Preference.Order[0] || s.Preference.AtHome[slot] && !s.Preference.AtHome[s.Me.Slot]
 }
 
 // comparisonTime is how long rounds must be late before the voters are compared, and how long that takes.
