@@ -40,6 +40,10 @@ With 32 hogs on all five machines, the first rule made no handover in 20 s. With
 - Its one comparison straddled the start of the hogs, and the leader's best report won. [The wait for the next](grey-failures.md) had grown to over 20 s, and lateness that is already great does not double.
 - It had no square. A starved leader uses 0.4 cores where it needs 1.3, so its room of 0.8 still seemed two thirds enough.
 
+## Returning only to the first choice
+[At full size](where-the-time-goes-on-separate-machines.md), a leader that had left a slow machine then climbed back through the order of preference, one voter at a time. Six of seven returns under load were to a voter that was not the first choice.
+Those spread nothing, so a busy leader no longer makes them. Their cost could not be told from the hosts' noise.
+
 ## What it cannot see
 A slower processor, a lossy link under a busy leader, and a quota of cgroup version 1. And stolen time flatters a full machine, since a processor that never sleeps is seldom made to wait:
 on one host, two cores with twelve hogs lost 15% of their time, and two that served requests lost 50%. So a follower's machine looks worse than it would be, which again favours staying.
