@@ -28,7 +28,18 @@ On an idle machine with 32 AMD EPYC cores, `carrier --sessions 30000 --rate 6500
 
 Both are within the noise. The first run failed calls.
 
+**A long prefetch now asks only for the second level of the cache.** Fetching a record of 1,216 bytes and copying it took 363 ns in place of 439, and filling one 285 in place of 351. With 448 bytes there was no difference.
+Taking turns round by round in `BenchmarkCarrier`, a leader's store took 1,564 and 1,578 ns for 1,624 and 1,620, and a follower's no less. With every prefetch like that, a follower's took 2% more. This was timed only on AMD's processors, and is not done on Arm.
+
+## What gained nothing
+| option | result |
+|---|---|
+| a generator that takes its answers before it sends, so that the calls it reuses are still in the cache | 25,964 and 26,782 samples against 26,489, side by side. The prefetches took as long as before |
+| prefetching for a write, for one use, or only every other line | the same, the same, and 20 to 60% slower |
+| asking for a record 2 or 6 ops ahead, in place of 3 | within 1% |
+
 ## What stands in the way
+**A line that is out of the cache costs 20 to 35 ns however early it is asked for,** since a core can await only so many. A record has 19, and each copy of it as many.
 Counted by source line, the client's largest is the prefetch instruction, at 10%, and the next is a line of `memmove`, at 1.5%. No other has 0.8%. In a leader and a follower the prefetch has 2.5 and 3%, and no other line over 1.1%.
 
 | what we weighed | at most, µs a command | why it was left |
