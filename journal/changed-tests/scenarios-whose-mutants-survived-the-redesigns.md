@@ -11,3 +11,5 @@ These mutants survived at `44bc7cb0`. None showed a fault of the product. Mostly
 | no fork latches a data group | One report with a proof is now enough | A variant has no proofs |
 | a founder leaves a record that a later era has taken | The new leader deleted that record 6 ms before the other era's note came | The deletion is held back |
 | consumers left behind | It did not build | It does |
+| an unmoved store ignores its deed | Not traced | A new unit test catches it |
+| a parcel sent before the freeze is settled | Its scenario withholds every receipt, and a parcel now needs one anyway | `TestOneRecordAloneSettlesNoStep` catches it, unchanged |

@@ -38,7 +38,7 @@ var ownerMutants = []mutant{
 	{"grow: a migration deletes an enrolment's records", "TestAMigrationWhoseFounderLosesItsDiskCanBeRepeated", []edit{
 		{"protocol/evidence/takeover.go", "case len(r.List) == 0:", "case false:"},
 	}},
-	{"redo: an unmoved store ignores its deed", "TestATargetsRouteHasAMoveThatWasMadeAgainWithNoFurtherCommand", []edit{
+	{"redo: an unmoved store ignores its deed", "store/session.TestAStoreThatHasNeverMovedAdoptsADeed", []edit{
 		{"store/session/adopt.go", " && want.Deed == nil", ""},
 	}},
 	{"redo: a fenced era's confirmation drops a parcel", "TestAConfirmationFromBeforeATargetsRecoveryDropsNoParcel", []edit{
@@ -53,7 +53,7 @@ var ownerMutants = []mutant{
 	{"a pledge deletes what has arrived since", "operate/owners.TestAPledgeDeletesNoHashSlotThatHasArrivedSince", []edit{
 		{"operate/owners/pledge.go", "!g.isPledged || log == nil", "true"},
 	}},
-	{"owners: a parcel sent before the freeze is settled", "TestAParcelIsNotSentUntilEveryRecordHasTheFreeze", []edit{
+	{"owners: a parcel sent before the freeze is settled", "TestOneRecordAloneSettlesNoStep", []edit{
 		{"serve/courier/courier.go", "case !c.cfg.HasSettled():", "case false:"},
 	}},
 	{"owners: a parcel dropped before the install is settled", "TestOneRecordAloneSettlesNoStep", []edit{

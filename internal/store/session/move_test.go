@@ -339,3 +339,12 @@ func TestAMoveFromAnOldMapTakesNothingOutOfItsTargetsDeed(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatHasNeverMovedAdoptsADeed(t *testing.T) {
+	s, want := New(), *keyspace.FirstOwnership(2, 1)
+	want.Deed = &keyspace.Deed{HashSlots: want.Claims()}
+	s.Adopt(&want, nil, nil)
+	if s.OwnershipIn(2, 1).Deed != want.Deed {
+		t.Error("[deed] it has dropped the deed of its records")
+	}
+}
