@@ -3,7 +3,7 @@ package main
 // resizeMutants break the rules around a move: those of its messages, of the operator's command, of the
 // routing map and of the Go client. The simulator has none of that code, so ordinary tests catch them.
 var resizeMutants = []mutant{
-	{"grow: a founding may be planned before the last shrink", "TestAFoundingThatWasPlannedBeforeAGrowAndAShrinkRevivesNoParcel", []edit{
+	{"grow: a founding may be planned before the last shrink", "protocol/orders.TestAGrantFromBeforeTheLastShrinkIsRefused", []edit{
 		{"protocol/orders/grant.go", "case !set.Served && ", "case false && "},
 	}},
 	{"a batch from any group", "serve/courier.TestOnlyTheSourceCanSignABatchAndNoByteOfItMayChange", []edit{

@@ -134,6 +134,10 @@ func TestALogIsNotReclaimedForARecordThatWasNeverSynced(t *testing.T) {
 		}
 		d := open(disk, "data", 3)
 		check(t, d.Reclaim(anyLogCovers))
+		// This disk stores the record at the next sync. Linux drops it instead.
+		if left := filesEndingIn(disk, ".snapshot"); len(left) != 2 {
+			t.Fatalf("[lost-write] only %q are left", left)
+		}
 		disk.PowerCut("data", rand.New(rand.NewPCG(seed, 3)))
 		if expectNoOlder(t, d, model{term: 1, hasLog: true, base: storage.EntryID{Term: 1, Index: 4}}); t.Failed() {
 			t.Fatalf("[lost-write] seed %d", seed)
