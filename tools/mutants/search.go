@@ -14,7 +14,7 @@ var searchMutants = []mutant{
 		{"store/session/read.go", "visible || !q.blind", "true"},
 	}},
 	{"a search by hash tag that goes on after a move", "store/session.TestACursorFromAnotherEpochOfItsHashSlotIsStale", []edit{
-		{"store/session/find.go", "s.scanWhile(epoch, ", "s.scanWhile(max(epoch, op.Cursor>>movesShift), "},
+		{"store/session/find.go", "s.scanWhile(epoch, ", "s.scanWhile(0*epoch, "},
 	}},
 	{"a search by a lookup before the repair", "store/session.TestALookupListsItsKeysUntilTheyAreTooMany", []edit{
 		{"store/session/recoveries.go", " || op.Kind == Lookup", ""},

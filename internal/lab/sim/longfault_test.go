@@ -86,8 +86,9 @@ func TestAFounderThatOthersCannotDialHearsOfTheirPromises(t *testing.T) {
 			if !ok {
 				return false
 			}
+			isFirst := spoken[[2]*Process{p.From, p.To}] != notice.Term // lost too, whoever promises last or founds
 			spoken[[2]*Process{p.From, p.To}] = notice.Term
-			return p.To.Slot == a.Slot && p.From != e && spoken[[2]*Process{p.To, p.From}] != notice.Term
+			return p.From != e && (isFirst || p.To.Slot == a.Slot && spoken[[2]*Process{p.To, p.From}] != notice.Term)
 		})
 		restart(&a, &b, &c, &d, &e)
 		a.Dir.Slow(Slowness{Sync: 10 * ms})
