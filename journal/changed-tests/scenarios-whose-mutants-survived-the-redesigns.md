@@ -16,4 +16,4 @@ These mutants survived at `44bc7cb0`. None showed a fault of the product. Mostly
 | a founding may be planned before the last shrink | An order now also names the latest closed record | A new unit test has an order without that |
 | a log is reclaimed for an unsynced record | Reclaiming now syncs the kept log, and the fake disk then stores what had failed | Both logs must be left |
 | a promise is announced only once | Its scenario lost notices only in one order of promises | Each first notice is lost too |
-| a search by hash tag that goes on after a move | It did not build | It does |
+| a search by hash tag that goes on after a move | It did not build, and its test never changed the epoch | It builds, and the test does |

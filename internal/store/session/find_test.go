@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 func newestStore() *Store {
@@ -296,6 +298,13 @@ func TestACursorFromAnotherEpochOfItsHashSlotIsStale(t *testing.T) {
 	op := Op{Kind: FindInHashSlot, Key: []byte("{a}"), Limit: 1, Cursor: 1<<(CursorRowBits+NarrowTagBits) | 1}
 	if status := do(subscribers(4), op).Status; status != Stale {
 		t.Errorf("[search] status %d", status)
+	}
+	s, moved := subscribers(4), *keyspace.FirstOwnership(1, 0)
+	moved.Map = moved.Map.With(keyspace.Range{Last: keyspace.HashSlots - 1, Epoch: 2})
+	s.Adopt(&moved, nil, nil)
+	op.Cursor = 1
+	if status := do(s, op).Status; status != Stale {
+		t.Errorf("[search] once the hash slot has come back, status %d", status)
 	}
 }
 
