@@ -311,11 +311,18 @@ func (f *file) Uncache() error {
 	return nil
 }
 
-// IsCold takes the page cache to hold only what the device lacks.
+// IsCold takes the page cache to hold only what the device lacks, unless the disk has AllCached.
 func (f *file) IsCold() bool {
 	f.mount.disk.mu.Lock()
 	defer f.mount.disk.mu.Unlock()
-	return len(f.node.writes) == 0 && !f.node.onlyCached
+	return len(f.node.writes) == 0 && !f.node.onlyCached && !f.mount.disk.AllCached
+}
+
+// Changed counts only writes, since nothing here can set a file's time back.
+func (f *file) Changed() (int64, error) {
+	f.mount.disk.mu.Lock()
+	defer f.mount.disk.mu.Unlock()
+	return f.node.modified, nil
 }
 
 func (f *file) Stat() (info storage.Info, err error) {

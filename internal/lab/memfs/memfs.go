@@ -48,6 +48,9 @@ type Hook func(op Op, path string) error
 
 // Disk is a tree of files, and a storage.FS. Any goroutine may use it.
 type Disk struct {
+	// AllCached has every file say that it is in the page cache.
+	AllCached bool
+
 	mount
 
 	mu      sync.Mutex

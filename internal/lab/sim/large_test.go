@@ -359,3 +359,26 @@ func TestAVoterThatHasRestartedStillAllowsForCompressionInItsLog(t *testing.T) {
 		w.Require("it has written a snapshot", b.voter.Counters().Checkpoints > 0)
 	})
 }
+
+func TestACachedLogIsReadBackUnlessItsWriterShutDown(t *testing.T) {
+	for name, stop := range map[string]func(*Process){"it shut down": (*Process).Resign, "it was killed": (*Process).Kill} {
+		variant(t, name, func(w *World) {
+			w.disk.AllCached = true
+			b := large(w)[1]
+			w.Idle(time.Hour)
+			w.Run(2 * second)
+			stop(b)
+			w.Run(second)
+			b = w.Start(b.Place)
+			var linked, readsBack, done bool
+			b.drive.before = func(op memfs.Op, path string) {
+				isDraft := strings.HasSuffix(path, ".snapshot.new")
+				linked, done = linked || op == memfs.Link, done || isDraft && op == memfs.Rename
+				readsBack = readsBack || isDraft && op == memfs.Read && !done
+			}
+			seated(w, b)
+			w.Require("it keeps its files", linked)
+			w.Require("it reads its snapshot back only after a kill", readsBack == (name == "it was killed"))
+		})
+	}
+}

@@ -103,7 +103,7 @@ type frameReader struct {
 	body   []byte
 	info   Info      // when it was opened
 	last   lastFrame // the furthest that has been read
-	cold   bool      // it is known that none of it was cached when it was opened
+	origin origin    // when it was opened, if that was noted
 }
 
 func openFrames(folder Folder, name, path string) (*frameReader, error) {
