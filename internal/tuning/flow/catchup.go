@@ -49,7 +49,7 @@ const idleGrant = 512 << 10
 
 // The gain is gainPerWrite times what is written, and enough to send a snapshot
 // in snapshotTime but at least Config.CatchUp a second. The sum is at most mostGain a second.
-const gainPerWrite, snapshotTime, mostGain = 2, 6 * time.Second, 160 << 20
+const gainPerWrite, snapshotTime, mostGain = 2, 16 * time.Second, 128 << 20
 
 // NewCatchUp returns a leader's catch-up budget.
 func NewCatchUp(cfg *Config, send func(*pb.Message)) *CatchUp {

@@ -10,6 +10,8 @@ import (
 	"example.com/muster/internal/tuning/timers"
 )
 
+const gainForAGiB = 64 << 20
+
 // overLink runs a catch-up beside rounds that need 100 kB every 4 ms, on a link that carries so many bytes in that time.
 // It returns the rounds' median time, and how many bytes the catch-up has sent in ten seconds.
 func overLink(carries int, usual func(now time.Duration) time.Duration) (median time.Duration, sent int) {
@@ -46,7 +48,7 @@ func TestACatchUpTakesOnlyTheRoomThatThereIs(t *testing.T) {
 
 func TestACatchUpIsNotBlamedForOtherDelays(t *testing.T) {
 	_, sent := overLink(1<<30, func(now time.Duration) time.Duration { return (2 + now/time.Second*3) * time.Millisecond })
-	if sent < 8*mostGain {
+	if sent < 8*gainForAGiB {
 		t.Errorf("it has sent only %d MiB", sent>>20)
 	}
 }
@@ -58,7 +60,7 @@ func TestACatchUpIsNotBlamedForAStrayBadMoment(t *testing.T) {
 		}
 		return 2 * time.Millisecond
 	})
-	if sent < 7*mostGain {
+	if sent < 7*gainForAGiB {
 		t.Errorf("it has sent only %d MiB", sent>>20)
 	}
 }

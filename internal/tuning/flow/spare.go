@@ -32,7 +32,7 @@ type spare struct {
 
 const (
 	// The group is a voter short meanwhile, so the share has a floor.
-	firstShare, leastShare  = 1.0 / 10, 1.0 / 20
+	firstShare, leastShare  = 1.0 / 4, 1.0 / 8
 	quickGrowth, slowGrowth = 1.25, 1.06
 	// windowSamples is the fewest that make a window. It also lasts for a heartbeat, in which a full queue empties.
 	windowSamples = 16
