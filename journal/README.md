@@ -34,6 +34,7 @@ and for [each series of runs](runs).
 
 ## Failovers and restarts
 - [a-large-death](a-large-death.md): Noticing a large process's death
+- [a-voters-return](a-voters-return.md): Where a voter's return takes its time
 - [catch-up](catch-up.md): A leader rations what it sends to a voter that is behind
 - [dead-learners](dead-learners.md): A learner that dies
 - [fast-failover](fast-failover.md): Replacing a frozen leader

@@ -29,6 +29,8 @@ The blocked threads were all in `fdatasync`. In five runs only one election was 
 So the stall is not shown to be gone. The changes were not timed apart. **The run of 1,114 ms is not explained.** Its stall came later, as the voters caught up, with quick writes to the disk, 13 cores in the kernel and three elections.
 It was that machine's first large fleet, so a guess is memory that the host had yet to supply. Two runs also stalled for 0.2 and 1.1 s before any voter stopped. So this row cannot come near 15 ms on one such machine.
 
+[A later experiment](../a-voters-return.md#what-a-drain-waits-for) showed that the read-back was still the cause, and removed it for a voter that has shut down.
+
 **Not built.** `SCHED_IDLE` for a start would need no measuring. But a process cannot leave it without a privilege, it has no effect between containers, and a full machine could starve it for ever.
 
 **Cost.** On a machine that is over half busy a start takes up to four seconds longer, which used to need a full one.
