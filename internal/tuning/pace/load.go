@@ -29,6 +29,9 @@ func (l Load) Toward(measured Load, over time.Duration) Load {
 	}
 }
 
+// queued is the length of the queue for a processor, in a simple model. It is one on a machine that is half busy.
+func (l Load) queued() float64 { return l.Machine / max(1-l.Machine, 0.01) }
+
 // HasRoom reports whether work that shortens a wait is unlikely to lengthen another.
 func (l Load) HasRoom() bool { return l.Machine < 0.5 }
 

@@ -118,3 +118,22 @@ func TestOnlyALightGroupWithALongIntervalKeepsTheBeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullRoundIsLargerOnABusyMachine(t *testing.T) {
+	for machine, full := range map[float64]int{0: FullRound, 0.5: FullRound, 0.75: 3 * FullRound, 1: mostFullRounds * FullRound} {
+		var p Pacer
+		s := State{Operations: full, Load: Load{Machine: machine}}
+		for now := 4 * ms; now < 200*ms; now += 4 * ms {
+			p.Began(now, s, Longest)
+		}
+		if wait := p.State().Next() - p.BeganAt; (wait - 4*ms).Abs() > ms/100 {
+			t.Errorf("at a load of %v, a round that fills in 4 ms is given %v", machine, wait)
+		}
+		s.Due = time.Hour
+		atOnce := s.Next() == 0
+		s.Operations--
+		if !atOnce || s.Next() == 0 {
+			t.Errorf("at a load of %v, a round is not full at just %d", machine, full)
+		}
+	}
+}
