@@ -27,7 +27,7 @@ A reply decoded its session's labels four times. With three aliases, `BenchmarkD
 ## What did not help
 | option | result |
 |---|---|
-| [a budget of work in flight that grows with the leader's speed](patches/room-for-a-fast-leader.diff), up to twice | `peak` at 400,000 still failed 32,000 to 43,000 calls in 4 or 5 s, against 31,000 to 41,000 without |
+| [a budget of work in flight that grows with the leader's speed](past-capacity.md#one-groups-limit), up to twice | `peak` at 400,000 still failed 32,000 to 43,000 calls in 4 or 5 s, against 31,000 to 41,000 without |
 | a collection every four seconds, in place of each second | `crowd` had 12.5/20.9 against 12.5/19.6, and no less CPU. The carrier's runs were spoiled by their host. A leader makes 25 MB of garbage a second, two fifths of it two copies of its entries, and on crowded cores each collection stops it for 0.5 to 3 ms |
 | a profile-guided build, and Linux's scheduling | [nothing](eight-groups.md#what-gained-nothing) |
 

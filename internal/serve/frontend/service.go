@@ -204,7 +204,8 @@ type Service struct {
 	backlog    []*account    // that have a queue
 	exception  exception
 	firstClaim atomic.Pointer[claim]
-	load       load // see overload.go
+	load       load  // see overload.go
+	speed      speed // speed.go
 
 	// Only one command is parsed at a time, so its memory can be shared.
 	words   [][]byte
@@ -240,10 +241,12 @@ func NewService(cfg Config) *Service {
 func (s *Service) init(cfg Config, shared *common, commands map[string]*command) {
 	codec := resp.NewCodec()
 	codec.Wall, codec.Alone = cfg.ExpiryWall, cfg.Group == 0 && cfg.Routes().Keyspace.FirstGroups() == 1
-	budget := min(inFlightBudget, cfg.MaxBuffered/4*3) // a small voter must have room for the replies
+	most := min(2*inFlightBudget, cfg.MaxBuffered/4*3) // a small voter must have room for the replies
+	budget := min(inFlightBudget, most)
 	*s = Service{
 		common: shared, mailbox: new(mailbox), credentials: &credentials{ticketKeys: [][]byte{nil}},
 		load:  load{budget: budget, full: budget},
+		speed: speed{most: most},
 		codec: codec, call: codec.NewCall(),
 		cfg: cfg, commands: commands, spellings: usualSpellings(commands),
 		conns: map[*Conn]struct{}{}, accounts: map[string]*account{},
@@ -271,6 +274,7 @@ func (s *Service) Accept(wire Wire) *Conn {
 // EndTurn must be called at the end of each turn of the loop, after the voter has worked.
 // It returns when the next turn is needed, which is no later than wake.
 func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
+	s.reviewSpeed(now)
 	s.load.review(now, s.cfg.Backend.Leads(), s.allUnreadInput)
 	s.endOldEra()
 	s.endAfterAbsence()

@@ -19,8 +19,8 @@ import (
 // another user, and a little for another connection. Switches share their buffers by such a rule,
 // which they call a dynamic threshold. A connection that has no room waits, unread, in queue.go.
 const (
-	// inFlightBudget is in units of weight. A fifth of it is about 3,000 commands
-	// on sessions of 1 KiB, 2 MiB of writes, or 16 MiB of replies.
+	// inFlightBudget is in units of weight. A fifth of it is about 3,000 commands on sessions
+	// of 1 KiB, 2 MiB of writes, or 16 MiB of replies. A fast voter has more: see speed.go.
 	inFlightBudget = 80 << 20
 	// timeBudget is for each half of a turn: reading what has just arrived, and reading those who wait.
 	// A round takes two turns. If that came to Timing.Slow, the leader would seem slow, and hand over.
