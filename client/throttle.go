@@ -27,7 +27,7 @@ const (
 	// This long after the last refusal a window is lifted, or if calls wait for it, doubles with each round trip.
 	liftAfter = 500 * time.Millisecond
 	// A call may wait for the window during the first part in holdShare of its time.
-	holdShare = 4
+	holdShare = 2
 	// Calls are held in about the order in which their time ends. So a search for those that are due
 	// stops after passing mostPassed that are not, except once in searchEvery.
 	mostPassed, searchEvery = 16, 250 * time.Millisecond

@@ -112,7 +112,7 @@ func TestACallThatIsHeldBackIsNotAppliedUnlessAnEarlierAttemptMayHaveBeen(t *tes
 	}
 	g.throttles.expire(plain.call.began + patience/holdShare)
 	if plain.call.err != errHeldBack || doubtful.call.err != nil {
-		t.Fatalf("after a quarter of their time, a call got %v, and a write in doubt %v", plain.call.err, doubtful.call.err)
+		t.Fatalf("after half of their time, a call got %v, and a write in doubt %v", plain.call.err, doubtful.call.err)
 	}
 
 	ending, end := context.WithCancel(ctx)

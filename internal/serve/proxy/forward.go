@@ -112,7 +112,7 @@ func (c *conn) sendBy(ctx context.Context, cmd *command, call func(context.Conte
 }
 
 // sendWrite makes a write anew for as long as an overload has kept it from being applied. The Go client holds one back
-// for only a quarter of its time, after which the connection's later writes would be applied without it.
+// for only half of its time, after which the connection's later writes would be applied without it.
 func (c *conn) sendWrite(ctx context.Context, write func(context.Context) ([]byte, error)) ([]byte, error) {
 	began := time.Now()
 	reply, err := write(ctx)
