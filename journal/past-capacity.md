@@ -32,7 +32,8 @@ A create reserves three aliases, mostly in other groups, and an overloaded group
 | fail a create at once if its own group's queue is long, before it reserves | It was built, and saves wasted reservations. But the client promises to wait, and a reservation is cheap. |
 | **the client claims `existing` for a reservation, unless the session's own group is refusing calls** | Only that group decides whether there is room for a new session. The claim is sent only to a group that has lately refused something (`client/begun.go`). |
 
-Only tests show this rule. It has not been timed on a fleet with one slow group.
+One of two groups was offered five times what it could do, while other clients sent the standard load to the second, at 2,000 a second for 6 s.
+With the old and the new client in turn, on five crowded cores, **390 and 405 of their creates failed, against 1 and 0.**
 
 ## How the rest was measured
 Two fresh virtual machines with 32 cores ran the traced build, with switches for each change. **Each figure is one run** of 4 or 5 s, so small differences mean nothing. The carrier had eight groups, and 240,000 to 320,000 sessions.
