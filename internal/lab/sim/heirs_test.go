@@ -167,3 +167,21 @@ func TestVotersThatHaveLongBeenCutOffOutwaitAPauseToo(t *testing.T) {
 		resume(five[:3]...)
 	})
 }
+
+func TestAnEmptyProcessThatWasHeldOffDoesNotSaySoOnceEverySlotIsEmpty(t *testing.T) {
+	t.Parallel()
+	play(t, scriptSeeds(), func(w *World) {
+		w.Be(LoneWitness)
+		serving(w)
+		five := w.Processes()
+		held := w.Start(five[1].Beside(w.NewDirectory()))
+		w.Await("it is held off", held.isHeldOff)
+		for _, p := range five {
+			p.Vanish()
+		}
+		for _, p := range five {
+			w.Start(p.Namesake(w.NewDirectory()))
+		}
+		w.Await("it says what it has found", held.Is(voter.Unformed))
+	})
+}
