@@ -4,13 +4,16 @@ package sites
 
 import (
 	"errors"
+	"fmt"
 	"os/exec"
+	"slices"
 	"sync"
 	"testing"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
 )
 
 // dialIn returns a client that begins with the voters of one zone.
@@ -52,11 +55,29 @@ func TestZonesThatHaveGivenEachOtherUpStopAndAreLedOutOfTheirFork(t *testing.T) 
 		}
 
 		s.must(s.Network.Heal())
-		s.AwaitStatus("0 of 1 group serving", "The fleet has forked")
-		s.PowerOff(s.In(dropped)...)
-		s.recoverAll(false, "Will be deleted")
 		s.AwaitStatus("The fleet has forked")
-		s.recoverAll(true, "Could be lost: any write")
+		s.Await("the witnesses have latched in both zones", func() error {
+			for _, g := range s.look() {
+				if g.IsWitness() && slices.ContainsFunc(g.Running(), admin.Process.Serves) {
+					return fmt.Errorf("%s is %s", admin.Title(g.Number), g.Health)
+				}
+			}
+			return nil
+		})
+		s.PowerOff(s.In(dropped)...)
+		var plans string
+		s.Await("no latch is left", func() error {
+			if !slices.ContainsFunc(s.look(), func(g *admin.Group) bool { return !g.Health.Serving() }) {
+				return nil
+			}
+			out, _ := s.RunNamingTheDead("recover", "--all")
+			if id := rig.PlanIn(out); id != "" {
+				plans += out
+				out, _ = s.RunNamingTheDead("recover", "--all", "--confirm", id)
+			}
+			return errors.New(out)
+		})
+		s.must(rig.Says(plans, "a group that may lose writes"))
 		s.PowerOn(s.In(dropped)...)
 		s.Await("the files are merged", func() error {
 			out, err := s.Run("apply", "--keep", "mine")
