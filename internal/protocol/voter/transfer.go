@@ -56,12 +56,6 @@ type transfer struct {
 	timer    timers.Transfer
 }
 
-// transferWindow is about how many bytes may await their receipts. Between busy machines a receipt can take 30 ms.
-const transferWindow = 4 << 20
-
-// madeAtOnce is how many bytes of chunks one Job makes.
-const madeAtOnce = 2 << 20
-
 // begin sends the state as it is now.
 func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	ts.end(func(t *transfer) bool { return t.to == to })
@@ -108,7 +102,7 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 	}
 	size := budget.ChunkBytes(ts.clock.Now)
 	ts.makeChunks(t, size)
-	hasRoom := func() bool { return len(t.entries)+len(t.made) > 0 && t.bytes < transferWindow }
+	hasRoom := func() bool { return len(t.entries)+len(t.made) > 0 && t.bytes < ts.cfg.Limits.Transfer }
 	budget.Send(ts.clock.Now, &t.account, hasRoom, func() int {
 		c := t.nextChunk(size)
 		ts.sendChunk(t, c)
@@ -135,13 +129,14 @@ func (t *transfer) nextChunk(size int) *message.Chunk {
 
 // makeChunks has more of the view encoded, before the last have been sent. For a large state that takes seconds, so it is not done on the loop.
 func (ts *transfers) makeChunks(t *transfer, size int) {
-	if t.making || t.trail != nil || len(t.entries) > 0 || t.ended || len(t.made)*size >= 2*madeAtOnce {
+	window := ts.cfg.Limits.Transfer
+	if t.making || t.trail != nil || len(t.entries) > 0 || t.ended || len(t.made)*size >= window {
 		return
 	}
 	var chunks [][]byte
 	job := &Job{node: ts.node, Background: true}
 	job.Run = func() error {
-		chunks = t.view.NextChunks(size, madeAtOnce)
+		chunks = t.view.NextChunks(size, window/2)
 		return nil
 	}
 	job.then = func() {

@@ -45,5 +45,6 @@ func (s *server) storeLimit() int64 { return s.voter.LeastStoreLimit(s.budget.St
 func limitsWithin(b memory.Budget) flow.Limits {
 	l := flow.DefaultLimits()
 	l.Retained, l.RetainedForCatchUp = b.Log(), b.Store
+	l.Transfer = min(l.Transfer, int(b.Log()/8))
 	return l
 }

@@ -32,6 +32,8 @@ type Limits struct {
 	Unsynced int
 	// Window is how many bytes may await a follower's acknowledgement.
 	Window int
+	// Transfer is about how many bytes of a snapshot may await their receipts. Between busy machines a receipt can take 30 ms.
+	Transfer int
 	// CatchUp is how many bytes a second a voter that is behind may gain on a busy leader.
 	// A large or heavily loaded group allows more; see [CatchUp].
 	CatchUp int64
@@ -59,7 +61,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		RoundBytes: 1 << 20, Rounds: 4, Unapplied: 16,
-		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 2 << 20,
+		Unsynced: 16 << 20, Window: 8 << 20, Transfer: 4 << 20, CatchUp: 2 << 20,
 		Retained: 64 << 20, Spare: 1 << 20, RetainedForCatchUp: 2 << 30,
 		Overrun: 128 << 20, Checkpoint: 128 << 20, Large: 4 << 20, SegmentReplies: 1 << 16,
 	}
