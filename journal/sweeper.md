@@ -48,13 +48,16 @@ These ran at 500,000 commands a second, on a virtual machine with 32 AMD EPYC co
 
     tools/measure/targets.sh carrier --sessions 10000 --rate 500000 --warmup 7s --duration 10s
 
-| two runs of each | the servers' cores | write p99, ms |
-|---|---|---|
-| no sweeper | 14.2, 13.4 | 20, 20 |
-| before | 15.9, 15.6 | 25, 26 |
-| hints by the page | 15.5, 15.0 | 26, 27 |
+| in turn | the servers' cores | write p99, ms | on an earlier machine, whose host stole up to 0.7 cores |
+|---|---|---|---|
+| no sweeper | 12.5, 13.1, 13.2 | 18, 20, 20 | 14.2, 13.4 |
+| before | 15.4, 15.4, 15.5 | 21, 21, 21 | 15.9, 15.6 |
+| the first change below | | | 15.5, 15.0 |
+| **all three** | 14.5, 14.3, 14.4 | 20, 20, 20 | |
 
-So the sweeper took 3.8 µs of each command, or 85 for each alias that it freed. It listed four reservations for that one, each with a signed token, asked about all four, and then revoked and released it.
+**It now takes 2.9 µs of each command, for 5.0. The aim was next to nothing, and that is missed.** About 0.4 of the gain is from [quicker decoding](what-is-left-to-trim.md), which the row "before" lacks. The last two changes were not timed apart, and no large store was swept.
+
+It had taken 85 to 110 µs for each alias that it freed. It listed four reservations for that one, each with a signed token, asked about all four, and then revoked and released it.
 
 | change | why |
 |---|---|
@@ -67,6 +70,6 @@ So the sweeper took 3.8 µs of each command, or 85 for each alias that it freed.
 | not built | why |
 |---|---|
 | signing the token in the sweeper, to save `ALIAS.GET` | It would issue tokens for reservations that have no receipt yet |
-| a list of the aliases that sessions have dropped | The hints now take 2 µs an alias, and a crashed writer or a new leader would still need them |
-| one op that revokes a page, and one that releases it | It would leave about 12 µs an alias, most of it the five copies' own work. It needs a feature level and a second path for groups below it, and its keys span hash slots, which no write's may |
-| answering as a read when the hash slot's revoked token is high enough already | It would spare nine revocations in ten their entry, or about 3 µs an alias, for a new rule |
+| a list of the aliases that sessions have dropped | The hints are under a tenth of the cost, and a crashed writer or a new leader would still need them |
+| one op that revokes a page, and one that releases it | We estimate that it would leave a third of the cost, most of it the five copies' own work. It needs a feature level and a second path for groups below it, and its keys span hash slots, which no write's may |
+| answering as a read when the hash slot's revoked token is high enough already | We estimate that it would spare nine revocations in ten their entry, but followers are only a fifth of the cost, and it needs a new rule |
