@@ -46,6 +46,10 @@ func TestABusyLeaderMovesOnlyToAQuickerMachine(t *testing.T) {
 		}
 		return a, d
 	}
+	variant(t, "the others have a busy leader each", func(w *World) {
+		a, _ := on(w, 10*second, stolen, pace.Load{Machine: 0.55, Own: 1.7, Room: 4.6})
+		w.Throughout(10*second, "it stays", a.leads)
+	})
 	for name, slow := range map[string]pace.Load{"a busy host": stolen, "busy neighbours": full} {
 		variant(t, name+" for all", func(w *World) {
 			a, _ := on(w, 10*second, slow, slow)

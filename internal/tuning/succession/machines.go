@@ -12,6 +12,8 @@ import (
 const (
 	// bursts is how many times its average the work needs, so as not to wait for a processor.
 	bursts = 3
+	// ample is the same with the work of carrying its packets. Two busy leaders on eight cores fall behind with three idle.
+	ample = 5
 	// A leader leaves for a machine that is quickerBy times as fast, and does not return to one that is slowerBy times as slow.
 	quickerBy, slowerBy = 1.25, 1.15
 )
@@ -44,7 +46,7 @@ func (t *machineTable) enter(slot int, ping *Ping) {
 // speed returns the share of full speed at which a machine would do the work. A lack of room counts twice,
 // since a leader that lacks it does less than it is asked to, and so the work is larger than it seems.
 func (t *machineTable) speed(m machine) float64 {
-	fits := min(m.room/(bursts*t.work), 1)
+	fits := min(m.room/(ample*t.work), 1)
 	return m.runs * fits * fits
 }
 
