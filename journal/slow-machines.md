@@ -12,7 +12,7 @@ For leaving, [pings were therefore ignored](bugs/leadership-moves-for-nothing.md
 ## The rule
 Each voter's machine is given a speed for the leader's work:
 
-    (the share of its time that is not stolen) × min(1, room / (3 × the cores that the leader uses))²
+    (the share of its time that is not stolen) × min(1, room / (5 × the cores that the leader uses))²
 
 Room is the idle cores, within any quota, and twice what the voter itself uses, since the kernel does about as much again for its packets. Voters that share a machine see the same idle cores, so the leader always has most room, and stays.
 The leader's best report of a measurement is set against the other's worst, so noise favours staying. It must lose twice in a row, and its pings must be slower too.
@@ -41,8 +41,12 @@ With 32 hogs on all five machines, the first rule made no handover in 20 s. With
 - It had no square. A starved leader uses 0.4 cores where it needs 1.3, so its room of 0.8 still seemed two thirds enough.
 
 ## Returning only to the first choice
-[At full size](where-the-time-goes-on-separate-machines.md), a leader that had left a slow machine then climbed back through the order of preference, one voter at a time. Six of seven returns under load were to a voter that was not the first choice.
+[At full size](where-the-time-goes-on-separate-machines.md), a leader that had left a slow machine then climbed back through the order of preference, one voter at a time. Five of six returns under load were to a voter that was not the first choice.
 Those spread nothing, so a busy leader no longer makes them. Their cost could not be told from the hosts' noise.
+
+## One busy leader to a machine
+The trials above had 3 in place of 5. By that, eight cores with one busy leader had room for another, so at full size leaders gathered on the quietest hosts. In the worst run three machines had two each, and 12% of calls failed.
+With 5, no machine kept two in the next two runs with 200 clients, which failed 3% and 676 calls. With 20 clients some still did, and kept up. The factor is fitted to that network, whose tunnel needs as much CPU as the leader.
 
 ## What it cannot see
 A slower processor, a lossy link under a busy leader, and a quota of cgroup version 1. And stolen time flatters a full machine, since a processor that never sleeps is seldom made to wait:

@@ -50,7 +50,7 @@ The power cut was SIGKILL on all servers at one moment. Then 19 of the 21 lost t
    Several times a leader also handed *back* to its preferred voter on such a machine, where its group failed calls again. [The last whole fleet](../whole-carrier.md#what-to-try-next) left the same lead. It is the first thing to mend: judge room by the machine's idle cores.
 3. **One overloaded group fails creates in all.** Each quiet group lost 70,000 calls, and a third of all failures were creates. We infer that their aliases were reserved in the overloaded group, which refuses new sessions first.
 4. **A large voter returns slowly.** It read its disk for 7 to 60 s before it claimed its slot. Under load a drained one was ready after 12 to 101 s, with the tool's copying, and a frozen leader's copy after 38, 67 and 74. Two of those had a sound log, and were still sent a snapshot.
-   A zone that is lost meanwhile takes the majority: one group stopped until the zone was back, and another for 49 s, in which it founded an era that elected nobody. We did not find why it did not.
+   A zone that is lost meanwhile takes the majority: one group stopped until the zone was back, and another for 49 s, in which it founded an era that elected nobody. [The likely cause](../bugs/a-zone-that-returns-waits-for-a-snapshot.md) was found later.
 5. **A handover seems to cost a whole snapshot.** After a restart with no load, a leader handed over to its preferred voter while another was catching up on its own disk. That one was then sent a snapshot, and took 90 s where most took 15.
 
 Processors and disks were far from full. The voters used 26.5 cores of 162 at 850,000, and at most 2.6 GiB each. A server wrote 30 to 55 MB a second, and a voter's disk held 1.2 to 2.3 GiB.
