@@ -42,7 +42,7 @@ These are cores of a machine's eight, as means over the phase. *Computing* is us
 | voters return | leaders' | 1.6 | 1.8 | 0.7 | 3.9 | 25% | 4.3/25 |
 
 **What they waited for was the network.** With 20 clients a write spent 8 to 18 of its 19 ms in its leader, where it needs two round trips in a row. Its sync took 0.4 to 0.8. With 200 clients it spent 17 to 24 of 31 there,
-since three times as many packets reach the leader's tunnel, and its round trips grow. Some thread waited for a core 15 to 22% of the time on a leader's machine, and for the disk 2 to 3%.
+since more packets reach the leader's tunnel, and its round trips grow. Some thread waited for a core 15 to 22% of the time on a leader's machine, and for the disk 2 to 3%.
 
 A returning voter spent 1 to 11 s on its volume's last changes, 11 to 24 s reading its disk, and 3 to 8 s from its claim to its seat. Each kept its log, and none was sent a snapshot.
 
@@ -73,17 +73,18 @@ At 425,000 from 200 clients, the two runs with the new rule had 28/165 and 25/29
 
 - **The pause.** Its group's gap was 141 to 148 ms, and the new leader had had none for 69 ms when it was elected. The copy was ready after 16 s. The woken leader was refused, and the record of 5,000 writes in flight held.
 - **The drain.** All three copies were refused. One group had 88% of the failures. Its leader stayed on a slow host for 25 s, since with a voter gone every leader's rounds measured alike.
-- **The zone.** New leaders were elected within 0.25 s. Calls failed for 16 s, mostly in two groups, and all groups' answers took 20 to 37 ms in their leaders, since rounds now needed every voter that was left.
+- **The zone.** New leaders were elected within 0.25 s. Calls failed for 16 s, mostly in two groups, and all groups' answers took 20 to 37 ms in their leaders. We infer that rounds could no longer leave the slower voters and witnesses out.
 
 ## What stands in the way
 1. **The budget of work in flight.** Groups failed calls at about 3,000 commands in flight, which is 28 ms at 106,000 a second, with idle cores. The last two rows have `inFlightBudget` at 192 MiB, not 80, and `allowedQueue` at 80 ms, not 10.
    A leader whose answers took 56 ms then still served its whole load, and a lost zone cost a fiftieth of the calls. The hosts were also quieter by then, and the cost in a real storm was not measured, so it was not kept. **Try this first.**
-2. **Packets, on this network.** Two leaders on one machine served 150,000 a second between them with 200 clients, and 220,000 with 20, and left three cores idle. Holding calls for longer saved at most a fifth of the clients' packets, and gave no verdict.
+2. **Packets, on this network.** Two leaders on one machine served 150,000 a second between them with 200 clients, and 220,000 with 20, and left three cores idle. Holding calls for longer saved at most a quarter of the clients' packets, and gave no verdict.
 3. **The hosts.** A leader takes 3 to 5 s to leave one, and its group fails calls meanwhile. Leaders' machines lost at most 0.8 cores in the first run, and other servers up to 3.6. Without the rule one leader's lost 3.4, and its group had 59% of the failures.
-   The price is 10 to 20 changes of leader a minute, in eight groups.
+   The price is about 10 to 20 changes of leader a minute, in eight groups.
 
 ## Mistakes, and what is missing
 - The first rule gathered leaders on the quietest hosts, three on one. That was [mended](slow-machines.md#one-busy-leader-to-a-machine) halfway.
 - The floor's second run lacked 6,737 expiry events, which was not traced. The floor has no log, and does not run Muster's server.
+- 322fb0e1 has since changed how an overloaded voter cuts its budget. It was not run here.
 - The faults had 20 clients, since 200 failed calls without any. There was no power cut.
 - The probe's count of packets seems to include the tunnel's own, so the table leaves it out.
