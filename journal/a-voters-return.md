@@ -21,6 +21,8 @@ The two builds ran side by side on 16 cores each, with one disk. The second had 
 
 A rebuild's most memory was 1.2 to 1.4 times the data. The disk moves about 560 MB a second for long, so by calculation either needs 1.2 s of it, and about 2 s of one core to load a snapshot. **Both aims are missed,** of 4 and 10 s.
 
+On 21 separate servers under the carrier's load, with that higher gain, drained voters were seated after 16 to 36 s, and 23 at the median. All kept their logs. They read their disks for 11 to 24 s, and took 3 to 8 from claim to seat.
+
 ## Why a sound log got a snapshot
 These were found by reading, and the first two then reproduced in the simulator. The separate machines' logs were gone.
 
@@ -39,7 +41,7 @@ Serving old entries from the disk was not built. Each checkpoint drops them, and
 These three were not timed apart.
 
 **A higher gain was a mistake.** With a snapshot due in 6 s, not 16, a rebuild on a link that is two thirds full took the median write from 3.7 to 6.9 ms. The followers' round trips cross that link's queue once, and a client's call two or three times.
-The large rebuilds above never reached even the old rate for their size, so only its ceiling stays raised, from 64 to 128 MiB a second.
+The large rebuilds above never reached even the old rate for their size, so only its ceiling stays raised, from 64 to 128 MiB a second. **Neither rebuild has been timed again since.**
 
 ## What a drain waits for
 The row `drain` ran with the processors and the disk sampled beside it. The calm load writes 450 MB a second, with a p99 of 24 to 80 ms.
@@ -58,6 +60,7 @@ A kept file is read back in case it is a copy whose writeback has failed. Two th
 - **It has the fingerprint that its writer left on shutting down.** That includes the inode's time of change, which no copy can have. After `kill -9` a cached log is still read back.
   The writer itself goes by size and modification time, so it would vouch for a file that `cp -p` had overwritten with its own bytes while it ran, just as it would go on trusting that file.
 
+The drain has not been timed with fingerprints. They spare it the same reads as the last row, whose worst second is still far from 15 ms.
 Emptying the cache before the first scan would be simpler, but would throw away the only good bytes of a file whose writeback has failed. Reading back after the seat would acknowledge a log that may not be durable.
 
 ## What is left

@@ -368,7 +368,7 @@ func TestAFileIsReadBackOnlyIfTheScanMayHaveReadThePageCache(t *testing.T) {
 		check(t, w.run(w.begin))
 		err := w.keepFound(must(w.dir.Rescan(&storage.ScanCache{NewSink: newSink})).Log)
 		if readsBack != onlyCached || (err != nil) != onlyCached {
-			t.Errorf("its snapshot is only cached: %v. It is read back: %v. Keeping it gave %v", onlyCached, readsBack, err)
+			t.Errorf("[durability] its snapshot is only cached: %v. It is read back: %v. Keeping it gave %v", onlyCached, readsBack, err)
 		}
 	}
 }
@@ -401,7 +401,7 @@ func TestOnlyAFileThatNobodyHasTouchedKeepsItsFingerprint(t *testing.T) {
 	}
 	after := w.own.Fingerprints()
 	if same := slices.DeleteFunc(after, func(f storage.Fingerprint) bool { return !slices.Contains(before, f) }); len(same) != len(before)-1 {
-		t.Errorf("%d of %d files have kept their fingerprints", len(same), len(before))
+		t.Errorf("[durability] %d of %d files have kept their fingerprints", len(same), len(before))
 	}
 }
 
