@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// large restarts, copies and rolls back a group that is big enough to keep its files, while its logs keep growing.
-func large(seconds float64) {
+// largeLoad saves so many MiB in a new group, and keeps its logs growing.
+func largeLoad(mib int) {
 	w.form()
 	create := func(by way) Op {
 		return perform(&lane{}, by, Op{Model: "session", Key: keyIn(0, "large"), Verb: "create", Owner: "owner", Value: fresh() + "+"})[0]
@@ -17,12 +17,12 @@ func large(seconds float64) {
 	for range 4 {
 		planters.Go(func() {
 			by, saved := rawWay(newCaller("app")), 0
-			expect(p(34), await(patience, func() bool {
+			expect(p(34), await(patience*float64(mib)/40, func() bool {
 				if create(by).Outcome == "ok" {
 					saved++
 				}
-				return saved == 80
-			}), "a healthy group did not save 40 MiB")
+				return saved == 2*mib
+			}), "a healthy group did not save %d MiB", mib)
 		})
 	}
 	planters.Wait()
@@ -33,11 +33,37 @@ func large(seconds float64) {
 			perform(&lane{}, by, Op{Model: "session", Key: o.Key, Verb: "delete", Fence: o.GotFence})
 		}
 	})
+}
+
+// large restarts, copies and rolls back a group that is big enough to keep its files.
+func large(seconds float64) {
+	largeLoad(40)
 	expectFilesKept(w.seats[0])
 	only := []string{"stop one to five cleanly", "kill at random", "copy a silent voter", "need old or empty disks for the quorum",
 		"kill five, with two on old disks", "kill five, with three on old disks, then on the real ones", "copy three frozen voters"}
 	faults := slices.DeleteFunc(slices.Concat(plainFaults, diskFaults), func(f fault) bool { return !slices.Contains(only, f.name) })
 	inflict(append(faults, interruptedRestarts), seconds/2, p(4, 34))
+	finish()
+}
+
+// largePowerCuts has logs that are too big for the page cache, and are written otherwise. Each host loses what it had not synced.
+func largePowerCuts(seconds float64) {
+	largeLoad(160)
+	cut := func(hosts int) func([]*voter) {
+		return func(v []*voter) { defer powerOff(distinct(ips(v[:hosts]))...)(); sleep(w.between(0, 5)) }
+	}
+	inflict([]fault{
+		{"cut the power of two hosts", cut(2)},
+		{"cut the power of three hosts", cut(3)},
+		{"cut the power of all, and again as they restart", func(v []*voter) { cut(5)(v); sleep(w.between(1, 8)); cut(5)(v) }},
+		{"empty a disk, and then cut the power of three others", func(v []*voter) {
+			kill(v[4])
+			v[4].disk = w.diskAt(v[4].ip())
+			revive(v[4])
+			settle(p(12, 19), v[4])
+			cut(3)(v)
+		}},
+	}, seconds/2, p(4, 20, 34))
 	finish()
 }
 
