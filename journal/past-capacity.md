@@ -84,3 +84,11 @@ Five copies of 400,000 commands of noise are about 650 MB a second, which is nea
 - **The storm's emergency calls** had 123 and 254 ms in the first second, with the changes here and without. The leader notices the storm after about 75 ms, and then takes 100 to refuse the 18,000 commands that have gathered.
   In the later seconds they had 45 to 59, against 45 to 70. The new goal cuts the budget less where syncs are slow, which may cost them some milliseconds.
   Connections of their own, with room reserved at all times, gave 229 and then 70 to 78. So that guess was wrong too, at least on two shared cores.
+
+## Slow networks are not covered
+On 21 separate virtual servers, before the changes to the voters here, a group failed calls as soon as an answer took about 28 ms in its leader, with its loop half idle.
+A trial with a budget of 192 MiB and an `allowedQueue` of 80 ms served 106,000 a second at 56 ms, and a zone's loss failed 19,584 calls in place of 943,169. Those are single runs on noisy hosts.
+
+It is the same fault as `peak`'s, but the rules above do not reach it. The goal allows for syncs and not for round trips, and the budget grows only above about 200,000 commands a second.
+The trial's constants were not taken, since every admitted call of a storm, an emergency too, could then wait 80 ms. The next step is to count the followers' and the witness's round trips in both the goal and the budget.
+That was not built, since it could not be timed on such a network, and a round trip measured under load includes the very queue that the goal is meant to bound.
