@@ -61,6 +61,27 @@ These changes came with it, and none was timed alone.
 - Begin the long packages when the README's command ends, and not the race detector. That is worth about 60 s.
 - Give the second lane's cores to the first once it has ended, for the last 160 s.
 
+## A second look, at 1,290 s
+
+The whole machine was not free, so this rests on the parts, and no saving has been timed in CI.
+
+| suspect | finding |
+|---|---|
+| The front end under the race detector, 730 to 850 s | It runs its tests three times, once for each arrangement of threads, in 520 processor-seconds. Side by side they would end sooner, but the step already ends before the long packages |
+| Kubernetes' teardown, as the cause of a disk stall at 605 to 660 s | Unlikely. The clusters' files are in memory, and only the builds are deleted from the disk. Earlier releases are first compiled at about that time, by `test/stored`, which is an untested guess |
+| Both lanes | Each fills its cores until near the end, so another order gains little. Only less work would reach 900 s |
+
 ## The README's command
 
-From empty caches on two cores it took 776 s, and 1,043 processor-seconds. Kubernetes clusters shared those cores for the second half, so that does not show whether it meets its ten minutes.
+From empty caches on two cores it took 1,070 and 1,015 s, and 1,788 and 1,776 processor-seconds, at `44bc7cb0` and just after. Other work shared those cores, at load averages of 100 to 370.
+A seed of the simulator then cost 1.2 to 1.6 times what [earlier searches](runs/simulator.md) record, so the command would probably miss its ten minutes on a quiet machine too.
+
+| part | processor-seconds |
+|---|--:|
+| the simulator | 602 |
+| the compiler, of which go-redis has 54 | 538 |
+| `test` | 154 |
+| other tests | 338 |
+| the linker and vet | 113 |
+
+Forty files of the simulator's longer scenarios, and its one longest test, now need the tag `full`. They had half of its time. CI runs them as before, and no longer once more in its first turn.
