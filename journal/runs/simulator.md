@@ -1,6 +1,6 @@
 # Earlier searches of the simulator
 
-[The simulator's page](../../docs/evidence/simulator.md#what-has-been-run) has the latest.
+[The long checks of level 7](the-long-checks-of-level-7.md) have the latest.
 
 ## With witnesses, up to 737668c3
 
