@@ -37,7 +37,7 @@ The disk is second. It took 600 MB in 21,000 to 28,000 writes a second, at 0.4 t
 Fewer groups have fewer processes to wake, and their leaders get [porters](porters.md). Four leaders cannot keep up. Six are a little cheaper than eight, but each would be at two thirds of that limit, and would hold 1.5 million sessions.
 [Later runs](a-leaders-own-time.md#where-the-rows-stand) favour six more clearly.
 
-**All of this had small stores.** The one run of eight groups with nine million sessions, at 650,000 a second on a fresh machine, had 20/45 for about 20 s, and then fell behind and failed calls. Its cause is not known.
+**All of this had small stores.** The one run of eight groups with nine million sessions, at 650,000 a second on a fresh machine, had 20/45 for about 20 s, and then fell behind and failed calls. [The disk and the cores are the cause](where-the-time-goes.md), in twelve groups too.
 
 ## What `init` plans
 | for one | before | now | since |

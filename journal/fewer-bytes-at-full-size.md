@@ -1,7 +1,7 @@
 # Fewer bytes at full size
 <!-- topic: speed -->
 
-**Chosen:** a large log whose mean record fills a block gets no zeros ahead. That takes a third off the carrier's bytes. **It does not end the disk's slow spells.**
+**Chosen:** a large log whose mean record fills a block gets no zeros ahead. At 850,000 commands a second the device then took 532 MB a second, for 726. **It does not end the disk's slow spells.**
 
 ## The problem
 
@@ -24,7 +24,7 @@ The mean decides, and not each record, because one small record would put zeros 
 The roles' figures are pages dirtied, which add up to a little more than the device takes.
 
 - **Witnesses write more than the voters that they vouch for,** since each of five stores every tail, in many small syncs. But they overwrite the same 130 MB every few seconds.
-- **The spells follow the blocks that have not been written lately,** and not all bytes. They came at 328 MB a second of logs and checkpoints, and not at 430 of which half were the witnesses'. We infer a cache in the host, which drains at 300 to 400 MB a second.
+- **The spells follow the blocks that have not been written lately,** and not all bytes. They came at 328 MB a second of logs and checkpoints, and not at 430 of which half were the witnesses'. [A test of the bare device](where-the-time-goes.md#what-stands-in-the-way) has the same spells. We infer a cache in the host.
 
 ## What gained nothing that we could see
 
