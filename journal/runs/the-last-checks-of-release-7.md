@@ -1,7 +1,7 @@
 # The last checks of release 7
 
 A model that wrote none of the product did this, while the last changes for speed were landing. **No saved write was lost, and no answer was wrong.**
-It ran 18 of the outside check's 97 scenarios, on one to five cores of a crowded virtual machine. So nearly every run had `-ease`, which divides the load, and none says anything about speed.
+It ran 22 of the outside check's 97 scenarios, on one to five cores of a crowded virtual machine. So nearly every run had `-ease`, which divides the load, and none says anything about speed.
 
 ## The list of promises
 
@@ -35,19 +35,36 @@ No scenario had a log of over 128 MiB, which is written with no zeros ahead, and
 | `a57401e0` | `overlaps-disks-moves` | 710424 | 6 | 90 | 51,813 | 39 | held |
 | `a57401e0` | `pause-40s-three-leaders` | 710425 | 6 | 60 | 100,116 | 3 | held |
 | `a57401e0` | `laggards` | 710426 | 4 | 70 | 16,855 | 4 | held |
+| `a57401e0` | `overlaps-ext4` | 710427 | 6 | 70 | 37,485 | 31 | held |
 | `a57401e0` | `overload` | 710428 | 1 | 120 | 149,148 | 3 | held |
+| `294cce84` | `upgrade-mixed` | 710431 | 6 | 70 | 118,449 | 33 | held |
+| `294cce84` | `large` | 710432 | 2 | 120 | 18,510 | 8 | held |
+| `294cce84` | `overlaps-disks` | 710433 | 6 | 70 | 36,164 | 26 | held |
+| `294cce84` | `overload` | 710434 | 1 | 120 | 106,516 | 4 | **no verdict** |
+| `294cce84` | `large-ext4` | 710435 | 3 | 60 | 9,446 | 4 | held |
+| `294cce84` | `witnessed-links` | 710436 | 4 | 60 | 5,040 | 5 | held |
+| `294cce84` | `pools` | 710437 | 3 | 60 | 15,804 | 18 | held |
+| `294cce84` | `proxy` | 710438 | 4 | 40 | 24,511 | 26 | held |
+| `294cce84` | `cloned-hosts` | 710439 | 3 | 60 | 10,822 | 1 | held |
+| `a57401e0` | `overload` | 710451 | 1 | 120 | 132,064 | 5 | **no verdict** |
+| `a57401e0` | `overload` | 710452 | 1 | 120 | 599,494 | 10 | held |
+| `a57401e0` | `overload` | 710453 | 1 | 120 | 381,805 | 7 | held |
+| `294cce84` | `overload` | 710461 | 1 | 120 | 430,073 | 9 | held |
+| `294cce84` | `overload` | 710462 | 1 | 120 | 199,562 | 6 | held |
+| `294cce84` | `overload` | 710463 | 1 | 120 | 587,153 | 9 | held |
 
 `upgrade` takes a serving fleet of `edbca18c` to this build, back, forward again, and through `--finish`. The judge caught every forgery that it was given.
 
-**Why one run has no verdict.** It broke no promise, but no write was shed, so it did not test what it is for. Its checker shared five cores with two other scenarios.
-The first flood began 0.56 s after its fault, and followers are frozen for at most 0.5 s. In the other two faults the leader was killed. We infer that no leader lacked room for long enough.
-With the same seed and flags, `44bc7cb0` shed only 2,884 writes. With the default flags, the same build as in that run shed 41,610. The scenario is unchanged, so it can end like this again on a starved machine.
+**Why three runs of `overload` have no verdict.** They broke no promise, but no write was shed, so they did not test what the scenario is for. In each, the checker shared five cores with other scenarios.
+In the two records that were examined, it took up to 0.9 s to make a flood, and followers are frozen for at most 0.5 s. So the leader could keep up, or was killed first.
+We suspected the new rules for admission, and ran the builds before and after them in turn (seeds from 710451). Both builds shed nothing once on shared cores. With the cores to itself, each run shed writes: 37,103 and 114,148 before, and 11,224 to 148,196 after.
+The scenario is unchanged, so it can end like this again on a crowded machine. It should make its floods before it freezes the followers.
 
 **Not run:** the scenarios that break promise 4 by [a known issue](../../docs/known-issues.md#three-voters-at-new-addresses-wait-for-an-operator), such as `new-addresses`, and those of pods, sites and clocks.
 
 ## The reading
 
-It covered the product's changes from `44bc7cb0` to `294cce84`, and found no way to lose a write or to give a wrong answer. These suspicions came to nothing. Only the runs above tested them.
+It covered the product's changes from `44bc7cb0` to `18415d7f`, and found no way to lose a write or to give a wrong answer. These suspicions came to nothing. Only the runs above tested them.
 
 | suspicion | why not |
 |---|---|
