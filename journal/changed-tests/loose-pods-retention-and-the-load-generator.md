@@ -17,6 +17,7 @@ A second reader, who wrote none of them, checked these changes.
 | `client.TestACallThatIsHeldBackIsNotApplied...` | its message | As strict. The limit that it follows has changed, and the manual says so |
 | `sites.TestZonesThatHaveGivenEachOtherUp...` | confirms whichever plans come | Looser about words: it no longer requires "0 of 1 group serving", or the plans' order and wording. It still requires the fork to be named, the witnesses to latch, a lossy plan, `ErrLost` and the kept write. The order depends on which processes latch first |
 | the simulator's `Limits.Transfer` | is 1 MiB, where a voter has up to 4 | Stricter, since its snapshots then outgrow the window, as they did at `44bc7cb0` |
+| the simulator's longer scenarios | need the tag `full` | As strict in CI, which has that tag. No test is gone, but a plain `go test` runs fewer |
 
 ## The load generator
 

@@ -1,7 +1,7 @@
 # The last checks of release 7
 
 A model that wrote none of the product did this, while the last changes for speed were landing. **No saved write was lost, and no answer was wrong.**
-It ran 22 of the outside check's 97 scenarios, on one to five cores of a crowded virtual machine. So nearly every run had `-ease`, which divides the load, and none says anything about speed.
+It ran 22 of the outside check's 97 scenarios, on one to five cores of a crowded virtual machine. So most runs had `-ease`, which divides the load, and none says anything about speed.
 
 ## The list of promises
 
