@@ -4,9 +4,9 @@ A model that wrote none of them read them at `8dd3dede`, for a few minutes. It r
 
 ## A copy of a process that is named at once (`17ce9f75`)
 
-**A copy that is refused as foreign still takes the slot.** Start the heir of `TestACopyOfAProcessThatIsNamedAtOnceStaysRefused` on another slot's disk, and seed 1 fails with `refused-counts`.
+**A copy that was refused as foreign still took the slot.** Start the heir of `TestACopyOfAProcessThatIsNamedAtOnceStaysRefused` on another slot's disk, and seed 1 fails with `refused-counts`.
 That refusal bars nothing, so the copy keeps the heir's seal, and is admitted as a restart once the heir has died. It is sent a snapshot, so nothing is lost.
-The smallest mend is to treat foreign storage as barred, in `summarize` and in `join`.
+**Mended:** `summarize` and `join` now treat foreign storage as barred, and the test has that variant. From reading, a restart is now refused if foreign files arrive while a learner catches up, and it dies between being seated and storing that.
 
 From reading, a claimant that has salvaged its memory has a term, so `tookPart` spares its seal too. That also needs its storage to be superseded, copied and named before any refusal.
 

@@ -9,7 +9,7 @@ var eraMutants = []mutant{
 		{"protocol/evidence/records.go", "!slices.Contains(configured, w)", "true"},
 	}},
 	{"eras: a handoff deletes the log of another era", "TestADiskThatMissedALossyRecoverKeepsTheLostWrites", []edit{
-		{"protocol/voter/claimant.go", "found.SetAside || found.Barred || found.Roster != nil && !ofThisEra", "found.SetAside"},
+		{"protocol/voter/claimant.go", "found.SetAside || found.Barred || found.Foreign || found.Roster != nil && !ofThisEra", "found.SetAside"},
 	}},
 	{"eras: a roll call deletes the log of another era", "TestADiskThatMissedALossyRecoverKeepsTheLostWrites", []edit{
 		{"protocol/voter/promiser.go", "SetAsideUnlessContinuedIf(other)", "SetAsideUnlessContinuedIf(other && p.cfg.RebuildSuperseded)"},

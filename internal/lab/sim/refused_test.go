@@ -149,22 +149,24 @@ func TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated(t *testing.T) 
 
 // No leader ever refuses that process, so it keeps the seal that was copied.
 func TestACopyOfAProcessThatIsNamedAtOnceStaysRefused(t *testing.T) {
-	scenario(t, func(w *World) {
-		_, b, _, _, _ := serving(w)
-		heir := b.Twin(b.Dir.Copy())
-		claims := w.Catch(func(p Packet) bool { return p.From == heir })
-		w.Await("it has written its seal", func() bool { return slices.ContainsFunc(claims.Caught, is[message.Claim]) })
-		clone := heir.Twin(heir.Dir.Copy())
-		w.Await("the copy is refused", clone.Is(voter.Refused))
-		clone.Pause()
-		w.Replace(heir)
-		w.Run(100 * ms)
-		claims.Lift()
-		seated(w, heir)
-		kill(b, heir)
-		clone.Resume()
-		w.Throughout(20*second, "the copy stays refused", clone.Is(voter.Refused))
-	})
+	for name, isForeign := range map[string]bool{"on its slot's disk": false, "on another slot's disk": true} {
+		variant(t, name, func(w *World) {
+			_, b, c, _, _ := serving(w)
+			heir := b.Twin(map[bool]*Process{false: b, true: c}[isForeign].Dir.Copy())
+			claims := w.Catch(func(p Packet) bool { return p.From == heir })
+			w.Await("it has written its seal", func() bool { return slices.ContainsFunc(claims.Caught, is[message.Claim]) })
+			clone := heir.Twin(heir.Dir.Copy())
+			w.Await("the copy is refused", clone.Is(voter.Refused))
+			clone.Pause()
+			w.Replace(heir)
+			w.Run(100 * ms)
+			claims.Lift()
+			seated(w, heir)
+			kill(b, heir)
+			clone.Resume()
+			w.Throughout(20*second, "the copy stays refused", clone.Is(voter.Refused))
+		})
+	}
 }
 
 // Neither brings copied data. Each looks like a replacement that was started early.
