@@ -55,7 +55,7 @@ func TestZonesThatHaveGivenEachOtherUpStopAndAreLedOutOfTheirFork(t *testing.T) 
 		}
 
 		s.must(s.Network.Heal())
-		s.AwaitStatus("The fleet has forked")
+		s.AwaitStatus("0 of 1 group serving", "The fleet has forked")
 		s.Await("the witnesses have latched in both zones", func() error {
 			for _, g := range s.look() {
 				if g.IsWitness() && slices.ContainsFunc(g.Running(), admin.Process.Serves) {
