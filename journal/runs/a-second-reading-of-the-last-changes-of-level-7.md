@@ -8,7 +8,11 @@ A model that wrote none of them read them at `8dd3dede`, for a few minutes. It r
 That refusal bars nothing, so the copy keeps the heir's seal, and is admitted as a restart once the heir has died. It is sent a snapshot, so nothing is lost.
 **Mended:** `summarize` and `join` now treat foreign storage as barred, and the test has that variant. From reading, a restart is now refused if foreign files arrive while a learner catches up, and it dies between being seated and storing that.
 
-From reading, a claimant that has salvaged its memory has a term, so `tookPart` spares its seal too. That also needs its storage to be superseded, copied and named before any refusal.
+Another model read that mend (`b243f979`). In 20 simulated runs, a voter on another slot's disk, or in a directory shared with another slot's voter, rejoined after every kill and overlapping restart, and after a roll call. Each run left one subdirectory set aside.
+
+**So did the copy of a claimant that had salvaged its memory.** Its manifest has a term, so `tookPart` spared its seal. That also needs its storage to be superseded, copied and named before any refusal. A third variant failed with `refused-counts` on five seeds of five.
+**Mended:** that claimant marks its manifest as a `Trial`, whose term does not count. `mayBeTrial` already took it for one, so no format changes, and older builds act as before. A manifest that an older build wrote is still spared.
+Telling a promise by its ballot would be wrong. A member that salvages before it has marked its seat has only a term too, and would be refused if its disk had been swapped for a foreign one. That is now a mutant.
 
 No rightful voter was barred. In two scripts a refused process barred the heir's own directory, and the heir's successor rejoined, even if the heir died as it was seated.
 

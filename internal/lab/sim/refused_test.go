@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
@@ -167,6 +168,26 @@ func TestACopyOfAProcessThatIsNamedAtOnceStaysRefused(t *testing.T) {
 			w.Throughout(20*second, "the copy stays refused", clone.Is(voter.Refused))
 		})
 	}
+
+	// Its claimant's manifest has a term, as a promise's does.
+	variant(t, "it has salvaged its memory", func(w *World) {
+		_, heir, _, _, _ := serving(w)
+		claims := w.Catch(func(p Packet) bool { return p.From == heir && is[message.Claim](p) })
+		heir.FailNext(memfs.Sync)
+		w.Await("it has written its seal", func() bool { return len(claims.Caught) > 0 })
+		successor := heir.Twin(w.NewDirectory())
+		seated(w, successor)
+		clone := heir.Twin(heir.Dir.Copy())
+		w.Await("the copy is refused", clone.Is(voter.Refused))
+		clone.Pause()
+		w.Replace(heir)
+		w.Run(100 * ms)
+		claims.Lift()
+		seated(w, heir)
+		kill(successor, heir)
+		clone.Resume()
+		w.Throughout(20*second, "the copy stays refused", clone.Is(voter.Refused))
+	})
 }
 
 // Neither brings copied data. Each looks like a replacement that was started early.
