@@ -14,6 +14,8 @@ Another model read that mend (`b243f979`). In 20 simulated runs, a voter on anot
 **Mended:** that claimant marks its manifest as a `Trial`, whose term does not count. `mayBeTrial` already took it for one, so no format changes, and older builds act as before. A manifest that an older build wrote is still spared.
 Telling a promise by its ballot would be wrong. A member that salvages before it has marked its seat has only a term too, and would be refused if its disk had been swapped for a foreign one. That is now a mutant.
 
+The mutant "a claimant keeps its seal after a refusal" had come to survive, since a barred copy now drops that seal anyway. The rule still keeps out a copy that is first started afterwards, and its test has that variant.
+
 No rightful voter was barred. In two scripts a refused process barred the heir's own directory, and the heir's successor rejoined, even if the heir died as it was seated.
 
 ## Logs that are not read back (`62996690`, `f4f5337b`, `a938c2a4`)

@@ -146,6 +146,20 @@ func TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated(t *testing.T) 
 	}
 	variant(t, "an operator names it", script(false))
 	variant(t, "it shares the directory of a voter that dies", script(true))
+	// Nothing has barred that copy, so only the new seal keeps it out.
+	variant(t, "the copy starts only afterwards", func(w *World) {
+		_, b, _, _, _ := serving(w)
+		heir := b.Twin(b.Dir.Copy())
+		claims := w.Catch(func(p Packet) bool { return p.From == heir })
+		w.Await("it has written its seal", func() bool { return slices.ContainsFunc(claims.Caught, is[message.Claim]) })
+		early := heir.Dir.Copy()
+		claims.Lift()
+		w.Await("the process is refused", heir.Is(voter.Refused))
+		w.Replace(heir)
+		seated(w, heir)
+		kill(b, heir)
+		refused(w, heir.Twin(early), evidence.SupersededStorage)
+	})
 }
 
 // No leader ever refuses that process, so it keeps the seal that was copied.
