@@ -20,7 +20,7 @@ A voter with little to do takes about 5% of a core, and a fleet has 15 to 25. So
 
 ## The lanes
 
-Twenty cores run the lint and the tests without voters, and then the long packages and the drills, three at a time. Twelve run four Kubernetes clusters at a time, and then the short packages.
+Twenty cores run the lint and the tests without voters, and then the long packages and the drills, two at a time (the table below had three). Twelve run four Kubernetes clusters at a time, and then the short packages.
 The simulator has what both leave over. The tests of capacity and the hostile clients still come last, alone.
 
 | step, on an otherwise idle machine | from, s | to, s |
@@ -54,6 +54,12 @@ These changes came with it, and none was timed alone.
   A second reader found that it first waited for the witnesses, which on shared hosts start only with those files. It now sends first (`TestAMigrationSendsTheFilesToHostsThatItsWitnessesShare`).
 - [The gate for laggards](bugs/a-restart-beside-laggards-stops-a-group.md) needlessly held up moves of hash slots.
 - The manual's steps for `migrate` on Kubernetes once hung after `kubectl delete pod` had named every pod, and before `migrate` had printed anything. The likely cause is that it waited for a pod which its StatefulSet had made again. The steps now scale the sets to zero and back.
+
+## Two long packages at a time
+
+With three, a run on a host that stole many cores took 1,911 s. For some minutes rounds waited a second for the disk or a core, and two tests failed.
+In `TestStockClientsSeeOnlyRedirectsInAResize` a move outlasted the second for which a reply waits, and `TestTransactionsAreAtomicAndIsolatedThroughFaults` made 85 of 100 transfers in 90 s. Neither had a wrong answer.
+Both tests are unchanged. They now have one package fewer beside them, which gives up some time to be less at a host's mercy.
 
 ## What is left to try
 
