@@ -41,7 +41,7 @@ Serving old entries from the disk was not built. Each checkpoint drops them, and
 These three were not timed apart.
 
 **A higher gain was a mistake.** With a snapshot due in 6 s, not 16, a rebuild on a link that is two thirds full took the median write from 3.7 to 6.9 ms. The followers' round trips cross that link's queue once, and a client's call two or three times.
-The large rebuilds above never reached even the old rate for their size, so only its ceiling stays raised, from 64 to 128 MiB a second. **Neither rebuild has been timed again since.**
+The large rebuilds above never reached even the old rate for their size, so only its ceiling stays raised, from 64 to 128 MiB a second. [On the final code](runs/the-final-figures-of-release-7.md#events) **the median still rose from 4.5 to 6.6 ms,** so the gain may not have been the cause. A million plain sessions restarted in 3.2 s, and were rebuilt in 14.8.
 
 ## What a drain waits for
 The row `drain` ran with the processors and the disk sampled beside it. The calm load writes 450 MB a second, with a p99 of 24 to 80 ms.
@@ -60,7 +60,7 @@ A kept file is read back in case it is a copy whose writeback has failed. Two th
 - **It has the fingerprint that its writer left on shutting down.** That includes the inode's time of change, which no copy can have. After `kill -9` a cached log is still read back.
   The writer itself goes by size and modification time, so it would vouch for a file that `cp -p` had overwritten with its own bytes while it ran, just as it would go on trusting that file.
 
-The drain has not been timed with fingerprints. They spare it the same reads as the last row, whose worst second is still far from 15 ms.
+With fingerprints, one run's worst second was still 344 ms, and it had one of 393 before the drain began. So no gain has been shown.
 Emptying the cache before the first scan would be simpler, but would throw away the only good bytes of a file whose writeback has failed. Reading back after the seat would acknowledge a log that may not be durable.
 
 ## What is left
