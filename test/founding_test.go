@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
@@ -99,9 +100,18 @@ func TestWithWitnessesARollbackOfTheOnlyGroupLatches(t *testing.T) {
 	g.AwaitStatus("it has been rolled back")
 	g.expectNoService(g.voters...)
 
-	plan := g.MustRun("recover", "--group", "0") // nobody need be named as dead
-	expectText(t, plan, "the witnesses have recorded", "It takes the group's records")
-	g.MustRun("recover", "--group", "0", "--confirm", flagIn(t, plan, "", "--confirm"))
+	// For some seconds a witness's new leader cannot rule out that the later era still answers. That is another risk, and so another plan.
+	const unsure = "That era is still answering"
+	g.Await("a plan is carried out", func() error {
+		plan := g.MustRun("recover", "--group", "0") // nobody need be named as dead
+		expectText(t, plan, "the witnesses have recorded", "It takes the group's records")
+		out, err := g.Run("recover", "--group", "0", "--confirm", flagIn(t, plan, "", "--confirm"))
+		riskChanged := rig.PlanIn(out) != "" && strings.Contains(plan, unsure) != strings.Contains(out, unsure)
+		if err != nil && !riskChanged {
+			t.Fatalf("%v\nThe plan was:\n%s", err, plan)
+		}
+		return err
+	})
 	g.versions = g.versions[:len(g.versions)-5]
 	g.expectWhole()
 }
