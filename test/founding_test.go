@@ -102,14 +102,16 @@ func TestWithWitnessesARollbackOfTheOnlyGroupLatches(t *testing.T) {
 
 	// For some seconds a witness's new leader cannot rule out that the later era still answers. That is another risk, and so another plan.
 	const unsure = "That era is still answering"
+	changesLeft := 2 // that doubt comes, and goes
 	g.Await("a plan is carried out", func() error {
 		plan := g.MustRun("recover", "--group", "0") // nobody need be named as dead
 		expectText(t, plan, "the witnesses have recorded", "It takes the group's records")
 		out, err := g.Run("recover", "--group", "0", "--confirm", flagIn(t, plan, "", "--confirm"))
 		riskChanged := rig.PlanIn(out) != "" && strings.Contains(plan, unsure) != strings.Contains(out, unsure)
-		if err != nil && !riskChanged {
+		if err != nil && (!riskChanged || changesLeft == 0) {
 			t.Fatalf("%v\nThe plan was:\n%s", err, plan)
 		}
+		changesLeft--
 		return err
 	})
 	g.versions = g.versions[:len(g.versions)-5]

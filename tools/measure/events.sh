@@ -48,7 +48,7 @@ run() {
 	rolling) measure --fleet 10 rolling --rate 8500 --async ;;
 	drain) if [ -n "${PEER:-}" ]; then measure; else row drain; fi ;;
 	wave) measure --fleet 3 wave --async ;;
-	ttls) measure --max-store-mib 3000 large --sessions 4300000 --value-size 64 --duration 10s --async ;;
+	ttls) measure --max-store-mib 6000 large --sessions 4300000 --value-size 64 --duration 10s --async ;;
 	resize) if [ -n "${PEER:-}" ]; then measure; else "$root/tools/measure/resize.sh" "$MUSTER" "$work/resize" 3 4 60 --rate 50000 --async; fi ;;
 	rebuild) measure rebuild --plain --sessions 100000 --duration 60s --async ;;
 	burst) burst ;;
