@@ -108,7 +108,7 @@ These are single runs of the commands in `tools/measure/events.sh`, with the cha
 | `resize` | | 13.7 and 16.7 s, for plans of at least 10 and 12. p99 19.5 in the worst ten seconds, and the longest call 186. Creates' p99 58 | 0 | not kept |
 | `freeze-large-values` | `--duration 24s` | gaps of 85, 167 and 307 | 0 | 0 |
 | `freeze` | | gaps of 152, 164 and 118, of which 44, 56 and 48 after the election. The longest call took 218 | 0 | 0 |
-| `ttls` | | **no result:** the group was full before 4.3 million sessions were loaded, at the script's `--max-store-mib 3000` | | |
+| `ttls` | | at first **no result:** the group was full at the script's `--max-store-mib 3000`. With 6000, at `627f3f47`: 3,302 MiB stored, write p99 9.2 ms at 32,000 a second, no failed call and no election. It does not print the longest turn | | |
 | `kill-large` | `--duration 24s` | gaps of 44, 39 and 85 | 8,037 | 4.7 |
 | `freeze`, on edbca18c | `--duration 24s` | gaps of 217, 211 and 317 | 0 | 1.1 |
 
