@@ -1,7 +1,7 @@
 # CI in two lanes
 <!-- topic: finding what is wrong -->
 
-CI took 1,546 to 1,578 s on 32 cores, with its steps [in turn](ci-turns.md). The aim was 900 s, with no test dropped, eased or retried. **It now takes about 1,180 s, so the aim is missed.**
+CI took 1,546 to 1,578 s on 32 cores, with its steps [in turn](ci-turns.md). The aim was 900 s, with no test dropped, eased or retried. **These lanes took about 1,180 s, and with later tests take 1,580, so the aim is missed.**
 
 ## Where the time goes
 
@@ -60,6 +60,7 @@ These changes came with it, and none was timed alone.
 With three, a run on a host that stole many cores took 1,911 s. For some minutes rounds waited a second for the disk or a core, and two tests failed.
 In `TestStockClientsSeeOnlyRedirectsInAResize` a move outlasted the second for which a reply waits, and `TestTransactionsAreAtomicAndIsolatedThroughFaults` made 85 of 100 transfers in 90 s. Neither had a wrong answer.
 Both tests are unchanged. They now have one package fewer beside them, which gives up some time to be less at a host's mercy.
+The next run took 1,582 s, on a calmer host. Both passed, and [another test failed](changed-tests/a-plan-lapses-when-a-witness-changes-its-leader.md).
 
 ## What is left to try
 
