@@ -78,3 +78,12 @@ It covered the product's changes from `44bc7cb0` to `18415d7f`, and found no way
 
 One cost was found. A leader of `edbca18c` lacks `ALIAS.CHECK`, so during an upgrade a sweep tries to revoke the live reservations too. That was not measured.
 [The changed tests](../changed-tests/loose-pods-retention-and-the-load-generator.md) have their own page.
+
+## After the last fixes
+
+The final product, as of `df48073c`, ran 14 scenarios on 32 cores, ten at a time, with `-seed 710501 -ease 2 -seconds 60`. Of 1.3 million calls, **no saved write was lost, and no answer was wrong.**
+
+| scenarios | promises |
+|---|---|
+| `drain`, `witnessed-copies`, `features-copies`, `pools`, `functions`, `pods`, `upgrade-mixed`, `overlaps`, `overlaps-disks-moves`, `pause-40s-three-leaders`, `proxy`, `two-sites`, `large-ext4` | held |
+| `disks` | **4, 20, 34 and 36 were broken,** as [before release 6](the-last-checks-of-level-6.md). All five voters of a group returned at new addresses, and latched: "the incumbents of slots [0 1 2 3 4] are silent". That is [a known issue](../../docs/known-issues.md#three-voters-at-new-addresses-wait-for-an-operator) |
