@@ -54,7 +54,7 @@ type Options struct {
 	// only a way in: the client learns the rest from them.
 	Addrs []string
 	// Owner is the name under which this process owns sessions. Its stores then cannot write another owner's, whatever
-	// fence they have read: see [Store.As]. Set it in any process that may be fenced. It needs a fleet of feature level 7.
+	// fence they have read: see [Store.As]. Set it in any process that may be fenced.
 	Owner string
 	// TLS should trust the fleet's credentials/ca.pem. Voters are verified by the
 	// fleet's server name, NAME.muster.internal, since their addresses change. If

@@ -24,4 +24,4 @@ The cost is that a stopped consumer can then bring `OOM` nearer. So the excess m
 
 **Not done.** The 64 MiB for consumers of expiries has no setting. A move into a group with a smaller buffer drops events, as any write there would.
 
-**Tests.** `TestEventsAreDroppedByTheBufferOfTheLeaderThatLoggedThem`, `TestTheEventBufferKeepsItsSizeWhileAnOlderBuildMayApplyTheLog`, `TestALargerEventBufferCountsTowardTheStoreAndOutlastsAFounding` and `TestDroppedEventsRaiseATicketAndFailACheck`.
+**Tests.** `TestEventsAreDroppedByTheBufferOfTheLeaderThatLoggedThem`, `TestALargerEventBufferCountsTowardTheStoreAndOutlastsAFounding` and `TestDroppedEventsRaiseATicketAndFailACheck`.

@@ -154,7 +154,7 @@ func TestMixedBuildsSurviveAPowerCutAtEveryStep(t *testing.T) {
 
 func TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{rigtest.MarkedRelease, "85a9e87a"} {
+	for _, release := range []string{rigtest.MarkedRelease, "85a9e87a", rigtest.SixthRelease} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			f := rigtest.NewOf(t, rigtest.Release(t, release), rigtest.Dir(t), 1)

@@ -74,4 +74,4 @@ That needed only records without names, so level 7 had it too, in the two cases 
 Its proof shows that a founder with no names must tell everyone. It does not show that the names had to be missing in the two cases above, nor that the count could never be trusted.
 We first moved those two cases to the limits. A second reader (a model) refused that, since a fix could narrow them, and accepted the case of level 6.
 
-**Test.** `TestADeposedLeadersLogHidesNoLostConsumerBeforeAnUpgradeIsFinished`, and `TestALogFromATrialWithAsManyArrivalsHidesNoLostConsumer` at both levels. The model has trials, and fails with `COUNT_TRUSTED`.
+**Test.** `TestALogFromATrialWithAsManyArrivalsHidesNoLostConsumer` at both levels. The model has trials, and fails with `COUNT_TRUSTED`.

@@ -15,3 +15,5 @@
 The oldest build [that is now offered](../one-release-back.md) reads every such file: `TestNoRollbackIsOfferedToABuildBelowTheFloor`.
 
 It came back with `second_site` and `pod_zones`, which `edbca18c` refuses in `fleet.toml`: a tester (a model) set the first, `status` said "rollback open", and the old binary would not start. It now says "closed" while either is there. Test: `TestNoRollbackIsOfferedToABuildThatCannotReadFleetToml`.
+
+Release 7 reads all of those, and [is now the oldest build to go back to](an-older-coordinator-restarts-restored-hosts.md), so that list and its test are gone. `TestMixedBuildsServeUnderLoad` checks what `status` offers.

@@ -122,7 +122,7 @@ func TestTwoZonesGoOnByThemselvesAfterACutAndWithoutAnyOneHost(t *testing.T) {
 }
 
 func TestStatusLeadsTheLastReleasesFleetInTwoZonesToTheCrossing(t *testing.T) {
-	older := rigtest.LastRelease(t)
+	older, last := rigtest.Release(t, rigtest.SixthRelease), rigtest.LastRelease(t)
 	deployBy(t, 2, func(f *rig.Fleet) *rig.Zones {
 		defer func(newer string) { f.Binary = newer }(f.Binary)
 		f.Binary = older
@@ -130,8 +130,10 @@ func TestStatusLeadsTheLastReleasesFleetInTwoZonesToTheCrossing(t *testing.T) {
 	}, func(s *scene) {
 		s.MustRun("status", "--wait", s.Patience.String(), "--only", "voters,witnesses")
 		drilltest.UnderLoad(t, s.Fleet, func() {
-			s.Install(s.Outside()...)
-			s.MustRun("upgrade", "--watch", "0s")
+			for _, s.Binary = range []string{last, s.Binary} {
+				s.Install(s.Outside()...)
+				s.MustRun("upgrade", "--watch", "0s")
+			}
 			s.MustRun("upgrade", "--finish")
 			s.AwaitStatus("failed: placement", "muster rebalance")
 			s.MustFail("not crossed", "site", "status")

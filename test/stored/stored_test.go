@@ -23,7 +23,7 @@ import (
 )
 
 // releases are in the order of their feature levels, from 1.
-var releases = []string{"47451f2", "2d2e0b2", "6876a3c", "939c3e24", "85a9e87a", "edbca18c"}
+var releases = []string{"47451f2", "2d2e0b2", "6876a3c", "939c3e24", "85a9e87a", "edbca18c", "07abe896"}
 
 // An answer is a command, and what the release replied to it.
 type answer struct {

@@ -89,6 +89,10 @@ func writeRecords(c *caller, prefix string, level int) (reads [][]any) {
 			c.call("ONCE", idAt(level, "push"), "RPUSH", name("list"), "first", i)
 			reads = append(reads, []any{"HGETALL", name("hash")}, []any{"LRANGE", name("list"), "0", "-1"})
 		}
+		if level >= 7 {
+			c.call("POOL.CREATE", name("pool"), "10.0.0.1", "10.0.0.9", "ID", idAt(level, "pool"))
+			reads = append(reads, []any{"POOL.INFO", name("pool")})
+		}
 	}
 	return reads
 }

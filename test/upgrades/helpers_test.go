@@ -82,14 +82,15 @@ func (f *older) swapAll(program string) {
 	}
 }
 
-// halfUpgrade has the last release bring a fleet without witnesses as far as it could go without them.
+// halfUpgrade has releases 6 and 7 bring a fleet without witnesses as far as it could go without them.
 func (f *older) halfUpgrade() {
-	last := rigtest.LastRelease(f.t)
-	f.Binary = last
+	sixth := rigtest.Release(f.t, rigtest.SixthRelease)
+	f.Binary = sixth
 	f.MustRun("upgrade", "--files-only", "hold")
 	f.swapAll(f.theirs)
 	f.MustRun("upgrade", "--files-only", "waive")
-	f.swapAll(last)
+	f.swapAll(sixth)
+	f.swapAll(rigtest.LastRelease(f.t))
 	f.Binary = f.ours
 }
 

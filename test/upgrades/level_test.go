@@ -24,9 +24,9 @@ func (f *older) finish() {
 	})
 }
 
-// Its voters run the last release, but its logs are still at level 5.
+// Its voters run the last release, but its logs are still at level 6.
 func TestAFleetWhoseLastUpgradeWasNeverFinishedIsUpgradedUnderLoad(t *testing.T) {
-	withFleetOf(t, rigtest.Release(t, "85a9e87a"), "--groups 2", func(f *older) {
+	withFleetOf(t, rigtest.Release(t, rigtest.SixthRelease), "--groups 2", func(f *older) {
 		f.boot()
 		f.save("old")
 		f.voters = slices.Concat(f.voters, slices.Concat(f.Witnesses...))
@@ -35,7 +35,7 @@ func TestAFleetWhoseLastUpgradeWasNeverFinishedIsUpgradedUnderLoad(t *testing.T)
 		f.Binary = f.ours
 		drilltest.UnderLoad(t, f.Fleet, func() {
 			f.swapAll(f.ours)
-			f.AwaitStatus("rollback open to builds of feature level 6", "The upgrade is not finished")
+			f.AwaitStatus("rollback open to builds of feature level 7", "The upgrade is not finished")
 			f.swapAll(last)
 			f.swapAll(f.ours)
 			f.finish()
@@ -78,7 +78,6 @@ func TestANewFleetsWitnessesBeginAtTheNewestLevel(t *testing.T) {
 	})
 }
 
-// The old source cannot vouch for its parcel.
 func TestAParcelOfTheLastReleaseReachesAnUpgradedGroup(t *testing.T) {
 	for name, flags := range map[string]string{"open": "", "secured": " --client-tls required --client-password required"} {
 		t.Run(name, func(t *testing.T) {

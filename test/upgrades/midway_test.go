@@ -12,7 +12,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 )
 
-// In these tests the last release has left a fleet in mid-upgrade, without witnesses.
+// In these tests releases 6 and 7 have left a fleet in mid-upgrade, without witnesses.
 
 func TestARecoverTakesNoHashSlotsFromAGroupThatServesWithoutRecords(t *testing.T) {
 	withOlderFleet(t, "--groups 2", func(f *older) {

@@ -40,7 +40,7 @@ func TestHostsThatGoBackToAReleaseWithoutWitnessesAdmitNoClient(t *testing.T) {
 		migration := f.beginCommand("migrate", "--witness-hosts", strings.Join(witnessHosts, ",")).await("--join")
 		f.startHosts(witnessHosts...)
 		<-migration.await("This is not finished").ended
-		f.AwaitStatus("rollback closed")
+		f.AwaitStatus("rollback open to builds of feature level 7")
 
 		renewed := f.rotateAsStatusSays(old)
 		goBack(ups)
@@ -200,7 +200,7 @@ func (f *older) partWitnesses() (ups []*daemon) {
 }
 
 func TestHostsThatGoBackPastAPartingByTheLastReleaseAdmitNoClient(t *testing.T) {
-	withFleetOf(t, rigtest.LastRelease(t), "--groups 1 --witnesses-share-hosts "+onHosts, func(f *older) {
+	withFleetOf(t, rigtest.Release(t, rigtest.SixthRelease), "--groups 1 --witnesses-share-hosts "+onHosts, func(f *older) {
 		goBack, old := f.snapshotHosts(f.bootHosts()), []login{f.defaultLogin()}
 		hosts := slices.Concat(dataHosts, witnessHosts)
 		ups := f.startHosts(dataHosts...)

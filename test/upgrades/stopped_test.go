@@ -42,7 +42,7 @@ func TestUpOpensAFleetThatHasGrownAndShrunkAndWhosePortsAreHemmedIn(t *testing.T
 func TestUpLeavesAGroupThatHasServedWithoutMarksToAnOperator(t *testing.T) {
 	withOlderFleet(t, "--groups 1", func(f *older) {
 		f.boot()
-		f.Binary = rigtest.LastRelease(t)
+		f.Binary = rigtest.Release(t, rigtest.SixthRelease)
 		f.swap(0)
 		f.AwaitReady(f.voters...)
 		f.save("unmarked")
@@ -61,7 +61,7 @@ func TestMigrateAsksAboutDisksFromBeforeMarksWereWaived(t *testing.T) {
 	withOlderFleet(t, "--groups 1", func(f *older) {
 		f.boot()
 		f.save("marked")
-		f.Binary = rigtest.LastRelease(t)
+		f.Binary = rigtest.Release(t, rigtest.SixthRelease)
 		f.MustRun("upgrade", "--files-only", "hold")
 		f.swapAll(f.theirs)
 		f.MustRun("upgrade", "--files-only", "waive")

@@ -14,8 +14,8 @@ var compressionMutants = []mutant{
 	{"entries are compressed beside an older build", "store/session.TestNothingIsCompressedForBuildsThatCouldNotReadIt", []edit{
 		{"store/session/compressor.go", "s.level < CompressionLevel || ", ""},
 	}},
-	{"a long tail for a group that an older build may found", "TestALongTailIsSentOnlyIfEveryReaderCanParseIt", []edit{
-		{notesFile, "ns.Sessions.Level() < session.LongTailsLevel ||", "session.LongTailsLevel < 0 ||"},
+	{"a long tail for a witness that has not invited it", "TestALongTailIsSentOnlyIfEveryReaderCanParseIt", []edit{
+		{notesFile, "c.answers() && !c.takesLongTails", "false"},
 	}},
 	{"all users' values share a window", "store/session.TestAGuessAtAnotherUsersDataDoesNotChangeAnyLength", []edit{
 		{"store/session/compressor.go", "p.Audience(op.Key)", "0"},

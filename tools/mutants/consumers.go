@@ -11,7 +11,7 @@ var consumerMutants = []mutant{
 	{"consumers: those that have yet to be told are not noted", "TestARecoverTellsJustTheConsumersThatItHasLost", []edit{
 		{"store/session/lostconsumers.go", "l = l.with(false, s.consumersMarks())", "l = lostConsumers{}.with(false, s.consumersMarks())"},
 	}},
-	{"consumers: a count stands in for the names", "TestADeposedLeadersLogHidesNoLostConsumerBeforeAnUpgradeIsFinished", []edit{
+	{"consumers: a count stands in for the names", "store/session.TestALogFromATrialWithAsManyArrivalsHidesNoLostConsumer", []edit{
 		{"store/session/lostconsumers.go", "|| !known ||", "|| !known && own < witnessed ||"},
 	}},
 	{"consumers: a witness is sent names uninvited", "TestAWitnessOfTheLastReleaseIsSentNoConsumers", []edit{

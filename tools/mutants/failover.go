@@ -23,9 +23,6 @@ var failoverMutants = []mutant{
 	{"event buffer: an entry does not state it", "TestEventsAreDroppedByTheBufferOfTheLeaderThatLoggedThem", []edit{
 		{"store/session/terms.go", ", Limit: t.EventBufferMiB}", "}"},
 	}},
-	{"event buffer: it is stated beside an older build", "TestTheEventBufferKeepsItsSizeWhileAnOlderBuildMayApplyTheLog", []edit{
-		{"protocol/voter/propose.go", "l.usedLevel() >= session.EventBufferLevel", "true"},
-	}},
 	{"event buffer: a founding drops events", "store/session.TestALargerEventBufferCountsTowardTheStoreAndOutlastsAFounding", []edit{
 		{"store/session/adopt.go", "s.level >= EventBufferLevel", "false"},
 	}},

@@ -31,9 +31,6 @@ var sixSlotMutants = []mutant{
 		{verdictOfSix, "v.widening = best.Roster.Widening", ""},
 	}},
 	{"six slots: a witness is widened while a voter is down", "TestAWitnessIsWidenedOnlyWhenThatIsHarmless", []edit{
-		{"protocol/voter/handoff.go", " && len(l.Healthy(false)) == l.Roster.Slots()", ""},
-	}},
-	{"six slots: a witness is widened below its level", "TestAWitnessIsWidenedOnlyWhenThatIsHarmless", []edit{
-		{"protocol/voter/handoff.go", "l.Roster.Level >= session.SixSlotsLevel", "l.Roster.Level >= session.FloorLevel"},
+		{"protocol/voter/handoff.go", "len(l.Healthy(false)) == l.Roster.Slots()", "true"},
 	}},
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// lastRelease is the one from which a serving fleet can be upgraded.
-	lastRelease = "edbca18c"
+	lastRelease = "07abe896"
 	// lastWithoutWitnesses must be stopped and migrated.
 	lastWithoutWitnesses = "939c3e24"
 )

@@ -19,8 +19,6 @@ type Status struct {
 	Build string `json:"build"`
 	// FeatureLevel is the highest that this process offers. The first release does not report it.
 	FeatureLevel int `json:"feature_level,omitzero"`
-	// Markless is always set. The commands of edbca18c take a voter without it for one that checks marks itself.
-	Markless bool `json:"markless,omitzero"`
 	// Started tells two processes apart even if they have one address and one PID.
 	Started time.Time `json:"started"`
 	// Skew is not sent. Whoever asks works out from the reply's date how far its own clock is ahead of this process's.

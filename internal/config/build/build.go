@@ -9,7 +9,7 @@ import (
 )
 
 // Release numbers the section of CHANGELOG.md that describes this tree.
-const Release = 7
+const Release = 8
 
 // name overrides what Go records, for builds made without the repository's
 // history, as the image's is:

@@ -34,12 +34,3 @@ func TestEventsAreDroppedByTheBufferOfTheLeaderThatLoggedThem(t *testing.T) {
 		w.Require("a larger one drops fewer", missedOf(w, "first", 80) == int64(120-w.Leader().EventBufferMiB*1024/100))
 	})
 }
-
-func TestTheEventBufferKeepsItsSizeWhileAnOlderBuildMayApplyTheLog(t *testing.T) {
-	scenario(t, func(w *World) {
-		w.Be(Unenrolled)
-		w.EventBufferMiB, w.Level = 1, session.FloorLevel
-		serving(w)
-		w.Require("nothing is dropped", missedOf(w, "first", 20) == 0)
-	})
-}

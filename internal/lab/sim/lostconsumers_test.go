@@ -82,30 +82,9 @@ func TestARestoreOfAnotherFormationsBackupTellsEveryNewConsumer(t *testing.T) {
 	})
 }
 
-// The records have no names, and the log counts as many arrivals as they do.
-func TestADeposedLeadersLogHidesNoLostConsumerBeforeAnUpgradeIsFinished(t *testing.T) {
-	trialScenario(t, func(w *World) {
-		w.Level, w.WitnessesLevel = session.ConsumersLevel-1, session.ConsumersLevel-1
-		f := NewFleet(w, 1, 1)
-		f.FormAll()
-		f.Run(second)
-		deposed := f.Leader()
-		w.Isolate(deposed)
-		ask(w, deposed, session.Op{Kind: session.Subscribe, Flags: session.Selective, Key: []byte("unconfirmed"), Delta: int64(session.Fired)})
-		var disks [roster.DataSlots]*Directory
-		disks[deposed.Slot] = deposed.Dir.Copy()
-		f.Await("another leads", func() bool { return f.Leader() != nil && f.Leader() != deposed })
-		isTold(f.World, "lost")
-		pastTails(f.World)
-		f.Disaster(f.World, disks)
-		f.Require("the lost consumer is told", isTold(f.World, "lost"))
-		f.Require("the level is as it was", f.Leader().voter.Sessions().Level() < session.ConsumersLevel)
-	})
-}
-
 func TestAWitnessOfTheLastReleaseIsSentNoConsumers(t *testing.T) {
 	trialScenario(t, func(w *World) {
-		w.WitnessesLevel = session.ConsumersLevel - 1
+		withholdInvitations(w)
 		f := NewFleet(w, 1, 1)
 		f.FormAll()
 		f.Require("the group has the newest level", f.Leader().voter.Sessions().Level() == session.NewestLevel)
@@ -119,5 +98,15 @@ func TestAWitnessOfTheLastReleaseIsSentNoConsumers(t *testing.T) {
 		f.Disaster(f.World, noDisks)
 		f.Require("the lost consumer is told all the same", isTold(f.World, "lost"))
 		f.Require(fmt.Sprint("no bytes of them were sent, and not ", sent), sent == 0)
+	})
+}
+
+// withholdInvitations makes the witnesses answer notes as one of release 7 does while its log is at level 6.
+func withholdInvitations(w *World) {
+	w.CatchQueries(func(e Exchange) bool {
+		if e.Reply != nil && e.Reply.KeepsConsumers() {
+			e.Reply.Ticket = 0
+		}
+		return false
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/session"
 )
 
 func TestRandomOfSix(t *testing.T) { printIfVerbose(play(t, seedsByTier(5, 100), RandomOfSix)) }
@@ -228,17 +227,6 @@ func TestAWitnessIsWidenedOnlyWhenThatIsHarmless(t *testing.T) {
 		w.Require("it has five slots", w.Roster().Shape() == roster.Five)
 		w.Replace(sixth)
 		seated(w, sixth)
-	})
-	variant(t, "the upgrade can still be rolled back", func(w *World) {
-		w.Be(LoneWitness)
-		w.Level = session.FloorLevel
-		serving(w)
-		w.Level = 0
-		for _, p := range w.Processes() {
-			seated(w, p.Restart())
-		}
-		staysFive(w).Kill()
-		w.Shape = roster.Five
 	})
 }
 

@@ -37,8 +37,6 @@ type witnessing struct {
 	// Witnesses are all that exist, by number, and Configured those that fleet.toml now gives the group.
 	Witnesses  []*Witness
 	Configured []int
-	// WitnessesLevel, if set, is the feature level at which further witnesses are formed.
-	WitnessesLevel int
 	// WitnessesShape is that of further witnesses.
 	WitnessesShape roster.Shape
 	queryTraps     []*QueryTrap
@@ -60,7 +58,7 @@ func (w *World) AddWitnesses(count int) []*Witness {
 	for range count {
 		x := &Witness{World: newWorld(Options{Trace: w.trace, Digest: w.fingerprint.Hash}), Number: len(w.Witnesses)}
 		x.agenda, x.rng, x.group, x.ward = w.agenda, w.rng, witness.Group(x.Number), w
-		x.Limits.Large, x.Level, x.Shape = w.Limits.Large, w.WitnessesLevel, w.WitnessesShape
+		x.Limits.Large, x.Shape = w.Limits.Large, w.WitnessesShape
 		x.receiptAt, w.Witnesses = map[*Process]time.Duration{}, append(w.Witnesses, x)
 		if configure {
 			w.Configured = append(w.Configured, x.Number)

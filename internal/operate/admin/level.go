@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
@@ -32,7 +31,7 @@ func CheckUpgraded(groups []*Group, level int) error {
 type Rollback struct {
 	// Level is the highest feature level that a group has used. That group refuses any build below it.
 	Level int `json:"feature_level"`
-	// Closed means that this is the level of the newest build that runs, or that no build of this level can read the fleet's files.
+	// Closed means that this is the level of the newest build that runs.
 	Closed bool   `json:"closed"`
 	Says   string `json:"says"`
 }
@@ -61,22 +60,6 @@ func RollbackOf(groups []*Group) Rollback {
 		r.Says = fmt.Sprintf("rollback open to builds of feature level %d or later", r.Level)
 	}
 	return r
-}
-
-// With allows for a fleet's files, since an earlier build refuses one that has anything it does not know.
-func (r Rollback) With(f *fleet.Config) Rollback {
-	var why string
-	switch list, _ := f.Users(); { // a monitor's folder has no users
-	case r.Says == "" || r.Closed:
-		return r
-	case len(list.Retired) > 0:
-		why = "since users.json lists retired credentials"
-	case f.SecondSite != "" || len(f.PodZones) > 0:
-		why = "while fleet.toml has second_site or pod_zones"
-	default:
-		return r
-	}
-	return Rollback{Level: r.Level, Closed: true, Says: fmt.Sprintf("rollback closed to builds below feature level %d, %s", session.SeventhLevel, why)}
 }
 
 // predatesWitnesses reports whether a group shows any sign of having run a release that had none.

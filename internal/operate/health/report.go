@@ -87,7 +87,6 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, census *own
 	}
 	groups, witnesses := admin.SplitWitnesses(groups)
 	r := &Report{Fleet: c.Config.Name, At: at, Totals: Total(groups), Groups: groups, Upgrade: unfinishedUpgrade(c, slices.Concat(groups, witnesses))}
-	r.Totals.Rollback = r.Totals.Rollback.With(c.Config)
 	r.findUnenrolled(c)
 	if len(witnesses) > 0 {
 		r.Witnesses = witnesses

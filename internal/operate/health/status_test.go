@@ -187,16 +187,3 @@ func TestNoRollbackIsOfferedToABuildBelowTheFloor(t *testing.T) {
 		t.Errorf("got %+v, want it open to level %d", got, session.FloorLevel)
 	}
 }
-
-func TestNoRollbackIsOfferedToABuildThatCannotReadFleetToml(t *testing.T) {
-	answers := admintest.Healthy()
-	answers[0].Status.Roster.Level = session.FloorLevel
-	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 1, Settings: fleet.Settings{SecondSite: "async"}})
-	require.NoError(t, err)
-	for _, a := range answers {
-		a.Status.FeatureLevel = session.NewestLevel
-	}
-	if got := reportOn(t, f, answers).Totals.Rollback; !got.Closed {
-		t.Errorf("[rollback] the status says %q", got.Says)
-	}
-}

@@ -7,7 +7,6 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -26,12 +25,7 @@ func (in *inspection) crossing(x fleet.Crossing) (problems []admin.Problem) {
 		return problems
 	}
 	for _, g := range in.Groups {
-		switch leader := g.Leader(); {
-		case admin.LowestLevel([]*admin.Group{g}) < secondSiteLevel:
-			add(g, admin.Problem{
-				What: "it could lose saved writes with zone " + x.First + ", since not every voter has been upgraded", Command: in.Command("upgrade", ""),
-			}.OrMany("groups could lose saved writes with zone "+x.First+", since not every voter has been upgraded"))
-		case leader != nil && leader.Serves() && leader.Status.SecondSite != voter.Protected:
+		if leader := g.Leader(); leader != nil && leader.Serves() && leader.Status.SecondSite != voter.Protected {
 			add(g, admin.Problem{
 				What: "zone " + x.Second + " is not yet known to have all its writes", Advice: "That passes once a voter there has caught up, and its leader has the fleet's latest files.",
 			}.OrMany("groups are not yet known to have all their writes in zone "+x.Second))
@@ -39,9 +33,6 @@ func (in *inspection) crossing(x fleet.Crossing) (problems []admin.Problem) {
 	}
 	return problems
 }
-
-// secondSiteLevel is the feature level of the first builds whose notes wait for a second site.
-const secondSiteLevel = session.SeventhLevel
 
 // uncrossed finds a majority in the wrong zone. A witness that is spread over three zones has none.
 func (in *inspection) uncrossed(x fleet.Crossing, g *admin.Group) admin.Problem {

@@ -9,7 +9,6 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
@@ -50,9 +49,6 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	state.Sessions.RaiseLevel(foundingLevel(f.order, f.Voters))
 	recovers := f.order != nil && f.order.Kind == orders.Recover
 	notesLoss := (f.order.Restores() || recovers && !f.order.Lossless) && f.takeover != nil
-	if notesLoss && f.takeover.consumers() != "" && allHaveLevel(f.Voters, session.ConsumersLevel) {
-		state.Sessions.RaiseLevel(session.ConsumersLevel) // the group had it, though this log may not
-	}
 	state.RecordLevel()
 	if witness.Is(f.cfg.Group) && f.Last == (storage.EntryID{}) {
 		f.fillRandom(state.TailKey[:]) // a later pass would be unknown to the forks of earlier disks

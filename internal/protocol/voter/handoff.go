@@ -7,7 +7,6 @@ import (
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/timers"
 )
@@ -108,7 +107,7 @@ func (l *leader) timeLearner(seat *roster.Seat, h *handoff, needsIncumbent bool)
 // widenFor makes a sixth slot for a claimant that could take it (see roster/widen.go). Only the operator can have issued
 // that slot's certificate. A quorum is four of five until the claimant is seated, so all five must keep up.
 func (l *leader) widenFor(claimant roster.Occupant) {
-	if l.Roster.Level >= session.SixSlotsLevel && len(l.Healthy(false)) == l.Roster.Slots() {
+	if len(l.Healthy(false)) == l.Roster.Slots() {
 		l.propose(roster.Widen, claimant, "")
 	} else {
 		l.tell(claimant.Process, &message.Ruling{Claimant: claimant.Boot, Refusal: evidence.NotWidened, At: l.History().Position()})

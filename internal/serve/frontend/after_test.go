@@ -9,7 +9,6 @@ import (
 
 func TestAWriteNeverOvertakesTheOneThatItNames(t *testing.T) {
 	s, b := newService(1, Config{})
-	b.store.RaiseLevel(session.AfterLevel - 1)
 	w := dial(s)
 	expect := func(command, want string) {
 		t.Helper()
@@ -17,9 +16,8 @@ func TestAWriteNeverOvertakesTheOneThatItNames(t *testing.T) {
 			t.Errorf("[reply] %s got %s, want %s", command, got, want)
 		}
 	}
-	expect("ONCE 0 AFTER a 1 INCR b", "-ERR AFTER needs feature level 7")
-	expect("CLIENT LEVEL", "6")
 	b.store.RaiseLevel(session.AfterLevel)
+	expect("CLIENT LEVEL", "7")
 
 	expect("ONCE 2 AFTER a 1 INCR b", "-EARLY")
 	expect("ONCE 3 AFTER b 2 GETDEL c", "-EARLY") // nor does it follow one that was early

@@ -116,7 +116,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if s.logsRefusalOf(call) {
 		call.Revoke()
 	}
-	if refusal := cmp.Or(c.judgeID(call), s.judgeLevel(call), c.judgePlace(&call.Op), s.judgeDate(call)); refusal != "" {
+	if refusal := cmp.Or(c.judgeID(call), c.judgePlace(&call.Op), s.judgeDate(call)); refusal != "" {
 		call.Unproven = refusal
 	}
 	relay := c.chooseRelay(cmd, &call.Op)

@@ -20,7 +20,6 @@ func TestIfOwnerGuardsEveryWriteThatTakesAFence(t *testing.T) {
 	}{
 		{session.IfOwnerLevel, "heir", "[2 "},
 		{session.IfOwnerLevel, "old", "-FENCED"},
-		{session.IfOwnerLevel - 1, "heir", "-ERR IFOWNER needs feature level 7"},
 	} {
 		for _, write := range writesWithFences {
 			for _, inTransaction := range []bool{false, true} {

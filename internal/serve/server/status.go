@@ -50,7 +50,7 @@ func (s *server) look() *view {
 	store := s.voter.Sessions()
 	v.eventBytes, v.fences, v.ownership = store.SelectedBytes(), store.Fences(), store.Ownership()
 	v.status = adminapi.Status{
-		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(), Markless: true,
+		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
 		Started: s.started, Machine: s.cfg.Machine, Zone: s.zone(), Spread: s.cfg.Spread, HasServed: s.hasServed,
 		StoreBytes: store.Memory(), StoreLimit: s.storeLimit(), ReplyBytes: store.ReplyMemory(),

@@ -12,14 +12,10 @@ import (
 	"strconv"
 
 	"example.com/muster/internal/config/adminapi"
-	"example.com/muster/internal/store/session"
 )
 
 // A group's key is on five disks, so its signature does not show that a voter has sent a batch of a parcel.
 // The target therefore asks back, and believes only a process that proves a seat in the source.
-
-// vouchingLevel is the feature level from which a target insists on an answer. Voters of edbca18c do not know the question.
-const vouchingLevel = session.SeventhLevel
 
 func batchDigest(wire []byte) string {
 	sum := sha256.Sum256(wire)
@@ -66,20 +62,10 @@ func (s *server) askSender(ctx context.Context, source int, addr, digest string)
 	switch code := response.StatusCode; {
 	case err != nil:
 		return err
-	case code == http.StatusNotFound || code == http.StatusForbidden: // as an unknown path gets, by the caller's rights
-		return s.checkMayDoWithoutVouching(ctx)
 	case code != http.StatusOK:
 		return fmt.Errorf("it answers %s", response.Status)
 	case json.Unmarshal(reply, &isSending) != nil || !isSending:
 		return errors.New("it is sending no such batch")
 	}
 	return nil
-}
-
-func (s *server) checkMayDoWithoutVouching(ctx context.Context) error {
-	level, err := ask(ctx, s, commandTimeout, func(answer func(int, error)) { answer(s.voter.Sessions().Level(), nil) })
-	if err == nil && level >= vouchingLevel {
-		return errors.New("it does not know the question: upgrade it")
-	}
-	return err
 }

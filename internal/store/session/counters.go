@@ -16,18 +16,6 @@ func (op *Op) IsCounter() bool {
 	return op.Kind == Increment || op.Kind == Edit && op.Verb() == IncrementField
 }
 
-// HasCounters reports whether op is an Atomic op with such a part.
-func (op *Op) HasCounters() bool {
-	if op.Kind == Atomic {
-		for _, part := range op.Parts() {
-			if part.IsCounter() {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // trials has, by key, what the counters that have been checked so far would leave.
 type trials map[string]entry
 

@@ -13,19 +13,22 @@ const (
 	// Level 3 added hashes, lists, an ID on any write, and inherited aliases.
 	// Level 4 added recoveries that close a group to aliases. Level 5 added witnesses, dated IDs, events and searches.
 
-	// FloorLevel is that of the oldest build beside which this one runs. A leader raises its group to it unasked.
-	// Lower levels occur only in stored data, which stays readable.
-	FloorLevel = 6
-	// FloorRelease names that build to an operator.
-	FloorRelease = "release 6"
-	// SeventhLevel is that of every change of format since that release. Each such
+	// SeventhLevel is that of every change of format in release 7. Each such
 	// change has a constant of its own, defined as this one, which stays true when NewestLevel rises.
 	SeventhLevel = 7
 	// SixSlotsLevel is that of a witness of six slots.
 	SixSlotsLevel = SeventhLevel
+	// EighthLevel is the same for release 8.
+	EighthLevel = 8
+
+	// FloorLevel is that of the oldest build beside which this one runs. A leader raises its group to it unasked.
+	// Lower levels occur only in stored data, which stays readable.
+	FloorLevel = SeventhLevel
+	// FloorRelease names that build to an operator.
+	FloorRelease = "release 7"
 	// NewestLevel is where a new fleet begins. An upgraded group reaches it only by logging
 	// something that needs it, and can then no longer go back to a build of FloorLevel.
-	NewestLevel = SeventhLevel
+	NewestLevel = EighthLevel
 )
 
 // Level returns the feature level that every voter needs before op may be logged. Up to FloorLevel it may understate that.

@@ -47,18 +47,6 @@ func (s *Store) admits(e *entry, op *Op) Status {
 // IfOwnerLevel is the feature level of a write that has IfOwner.
 const IfOwnerLevel = SeventhLevel
 
-// HasIfOwner reports whether a write has that condition, or any of its parts does.
-func (op *Op) HasIfOwner() bool {
-	if op.Kind == Atomic {
-		for _, part := range op.Parts() {
-			if part.HasIfOwner() {
-				return true
-			}
-		}
-	}
-	return len(op.IfOwner) > 0
-}
-
 // heldBy reports whether a write comes from the session's owner. Anyone can read the fence, so only IfOwner shows who is writing.
 func (e *entry) heldBy(op *Op) bool {
 	if len(op.IfOwner) > 0 && !bytes.Equal(op.IfOwner, e.owner) {

@@ -12,7 +12,10 @@ import (
 )
 
 // FloorCommit is that of session.FloorRelease.
-const FloorCommit = "edbca18c"
+const FloorCommit = "07abe896"
+
+// SixthRelease is the last that could bring a serving fleet to its witnesses.
+const SixthRelease = "edbca18c"
 
 // MarkedRelease is the last that had no witnesses, and noticed a restored disk by marks.
 const MarkedRelease = "939c3e24"
