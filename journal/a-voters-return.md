@@ -54,7 +54,7 @@ The row `drain` ran with the processors and the disk sampled beside it. The calm
 
 So it is the disk, and not the processors. It serves the burst of reads at once, and is then slow for three seconds. That is why [giving way by each read's time](bugs/a-drain-stalls.md) did not help.
 
-A kept file is read back in case it is a copy whose writeback has failed. Two things now make that needless.
+A kept file is read back in case it is a copy whose writeback has failed. Two things seemed to make that needless, and only the first [has stayed](bugs/a-voter-vouched-for-an-overwritten-log.md).
 
 - **None of it was cached** before the scan, which has then read the device. That holds for a volume that has moved, after a reboot, and for most of a large log. A restart above read 820 MiB in place of 1,340.
 - **It has the fingerprint that its writer left on shutting down.** That includes the inode's time of change, which no copy can have. After `kill -9` a cached log is still read back.

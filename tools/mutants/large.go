@@ -42,13 +42,10 @@ var largeMutants = []mutant{
 		{"protocol/replica/trail.go", "return after, entries", "return applied, nil"},
 	}},
 	{"large: a cached file is not read back", "store/storage.TestAFileIsReadBackOnlyIfTheScanMayHaveReadThePageCache", []edit{
-		{"store/storage/subdir.go", "origin{file.IsCold(), ", "origin{true, "},
+		{"store/storage/subdir.go", "file.IsCold()", "file != nil"},
 	}},
 	{"large: a kept log says nothing of compression", "TestAVoterThatHasRestartedStillAllowsForCompressionInItsLog", []edit{
 		{"protocol/voter/logwriter.go", "min(float64(batch.source.Bytes)/", "max(float64(batch.source.Bytes)/"},
-	}},
-	{"large: a copy over a file has its fingerprint", "store/storage.TestOnlyAFileThatNobodyHasTouchedKeepsItsFingerprint", []edit{
-		{"store/storage/fingerprint.go", "uint64(changed)", "uint64(0 * changed)"},
 	}},
 	{"large: a slow snapshot taken for a deadlock", "TestTheTimeToStoreASnapshotIsNotTakenForADeadlock", []edit{
 		{"protocol/voter/promise.go", "outage.VotingLength()", "outage.Length()"},

@@ -318,13 +318,6 @@ func (f *file) IsCold() bool {
 	return len(f.node.writes) == 0 && !f.node.onlyCached && !f.mount.disk.AllCached
 }
 
-// Changed counts only writes, since nothing here can set a file's time back.
-func (f *file) Changed() (int64, error) {
-	f.mount.disk.mu.Lock()
-	defer f.mount.disk.mu.Unlock()
-	return f.node.modified, nil
-}
-
 func (f *file) Stat() (info storage.Info, err error) {
 	err = f.do(Stat, f.path, func() error {
 		info = f.node.info()

@@ -360,7 +360,7 @@ func TestAVoterThatHasRestartedStillAllowsForCompressionInItsLog(t *testing.T) {
 	})
 }
 
-func TestACachedLogIsReadBackUnlessItsWriterShutDown(t *testing.T) {
+func TestACachedLogIsReadBackHoweverItsWriterStopped(t *testing.T) {
 	for name, stop := range map[string]func(*Process){"it shut down": (*Process).Resign, "it was killed": (*Process).Kill} {
 		variant(t, name, func(w *World) {
 			w.disk.AllCached = true
@@ -378,7 +378,7 @@ func TestACachedLogIsReadBackUnlessItsWriterShutDown(t *testing.T) {
 			}
 			seated(w, b)
 			w.Require("it keeps its files", linked)
-			w.Require("it reads its snapshot back only after a kill", readsBack == (name == "it was killed"))
+			w.Require("it reads its snapshot back", readsBack)
 		})
 	}
 }

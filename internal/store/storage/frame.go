@@ -103,7 +103,7 @@ type frameReader struct {
 	body   []byte
 	info   Info      // when it was opened
 	last   lastFrame // the furthest that has been read
-	origin origin    // when it was opened, if that was noted
+	cold   bool      // when it was opened, if that was noted
 }
 
 func openFrames(folder Folder, name, path string) (*frameReader, error) {

@@ -64,8 +64,6 @@ type File interface {
 	Uncache() error
 	// IsCold reports whether none of the file is in the page cache, so that all that is read from now on is what the device has.
 	IsCold() bool
-	// Changed returns the time at which it was last written, linked to or renamed. Unlike Info.Modified, no program can set that.
-	Changed() (int64, error)
 	Stat() (Info, error)
 	Close()
 }

@@ -18,7 +18,7 @@ import (
 //     is seen to have its old name after the link is made, so the link is there by then.
 //   - It may append to the open segment, whose last record may also have failed to sync. Hence the copy.
 //
-// Each linked file is synced, since it may be an operator's fresh copy, and is read back unless its origin makes that needless.
+// Each linked file is synced, since it may be an operator's fresh copy, and is read back unless the scan has just read it from the device.
 // The files keep their numbers and their salts, and a file of salts lists those. As in a Reset, the new series counts from when
 // its snapshot gets its name.
 
@@ -26,14 +26,8 @@ import (
 type foundFile struct {
 	logFile
 	salt uint64
-	origin
-}
-
-// An origin says whether a file needs to be read back.
-type origin struct {
-	// onDevice means that the scan has read it all from the device, or that it has a fingerprint from its writer.
-	onDevice    bool
-	fingerprint Fingerprint
+	// cold means that none of it was cached, so the scan has read it all from the device.
+	cold bool
 }
 
 // salts has those of the files of one series that came from another subdirectory.
@@ -181,7 +175,7 @@ func (o *Writer) link(subdir string, found foundFile, name string) error {
 	if info, err := file.Stat(); err != nil || info != found.info {
 		return fmt.Errorf("%s is not the file that was read", from)
 	}
-	if found.onDevice {
+	if found.cold {
 		return file.Sync()
 	}
 	if err := syncForeign(file); err != nil {
@@ -257,5 +251,5 @@ func (o *Writer) copySegment(subdir string, found foundFile, name fileName) (_ w
 func (f *LogInfo) noteFile(name fileName, r *frameReader, highest uint64) {
 	end := r.last.offset + headerBytes + int64(le.Uint32(r.last.header[8:]))
 	file := logFile{writtenFile: writtenFile{info: r.info, last: r.last}, name: name, end: end, highest: highest}
-	f.files = append(f.files, foundFile{file, r.salt, r.origin})
+	f.files = append(f.files, foundFile{file, r.salt, r.cold})
 }

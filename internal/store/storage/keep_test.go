@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -382,26 +381,6 @@ func TestARealFileIsColdOnlyWhileNoneOfItIsCached(t *testing.T) {
 	check(t, file.Sync())
 	if file.IsCold() {
 		t.Error("it is cold, though its last page has just been written")
-	}
-}
-
-func TestOnlyAFileThatNobodyHasTouchedKeepsItsFingerprint(t *testing.T) {
-	dir := t.TempDir()
-	w := populate(t, open(storage.OS, dir, 1))
-	defer w.close()
-	before := w.own.Fingerprints()
-	if len(before) == 0 || !slices.Equal(before, w.own.Fingerprints()) {
-		t.Fatalf("it has the fingerprints %v, and then others", before)
-	}
-	path := slices.Max(must(filepath.Glob(filepath.Join(dir, "*", "*.snapshot"))))
-	changed := func() syscall.Timespec { return must(os.Stat(path)).Sys().(*syscall.Stat_t).Ctim }
-	for was, modified := changed(), must(os.Stat(path)).ModTime(); changed() == was; { // as `cp -p` does, until the kernel's clock has ticked
-		check(t, os.WriteFile(path, must(os.ReadFile(path)), 0))
-		check(t, os.Chtimes(path, modified, modified))
-	}
-	after := w.own.Fingerprints()
-	if same := slices.DeleteFunc(after, func(f storage.Fingerprint) bool { return !slices.Contains(before, f) }); len(same) != len(before)-1 {
-		t.Errorf("[durability] %d of %d files have kept their fingerprints", len(same), len(before))
 	}
 }
 

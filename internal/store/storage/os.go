@@ -229,12 +229,6 @@ func (f osFile) Stat() (Info, error) {
 	return stat(f.Name(), func(st *unix.Stat_t) error { return unix.Fstat(int(f.Fd()), st) })
 }
 
-func (f osFile) Changed() (int64, error) {
-	var st unix.Stat_t
-	err := call("stat", f.Name(), func() error { return unix.Fstat(int(f.Fd()), &st) })
-	return st.Ctim.Nano(), err
-}
-
 func stat(path string, fill func(*unix.Stat_t) error) (Info, error) {
 	var st unix.Stat_t
 	err := call("stat", path, func() error { return fill(&st) })

@@ -15,8 +15,8 @@ type subdir struct {
 	secret uint64 // known after readManifest
 	salts  salts  // known after readSalts
 	opened []*frameReader
-	// notesOrigins has the origin of each file of a log noted before it is read.
-	notesOrigins bool
+	// notesCold has it noted, before each file of a log is read, whether any of it is cached.
+	notesCold bool
 }
 
 func (d *Dir) openSubdir(root Folder, name string) (*subdir, error) {
@@ -53,8 +53,8 @@ func (s *subdir) openLogFile(name fileName) (*frameReader, error) {
 		salt = name.salt(s.secret)
 	}
 	r.salt = salt
-	if file, ok := r.file.(File); ok && s.notesOrigins {
-		r.origin = origin{file.IsCold(), fingerprintOf(file, r.info)}
+	if file, ok := r.file.(File); ok && s.notesCold {
+		r.cold = file.IsCold()
 	}
 	return r, nil
 }
