@@ -75,6 +75,7 @@ var mutants = []mutant{
 	{"any log may win", check{"rollcall", "ANY_LOG_WINS LOSS_ONLY"}, "no_saved_write_is_lost"},
 
 	{"an outvoted clock counts once it is silent", check{"clocks", "NO_LIMIT"}, "never_early"},
+	{"a silent clock counts beside three that answer", check{"clocks", "SILENT_COUNTS"}, "never_early"},
 	{"a voter's own leap counts at once", check{"clocks", "OWN_LEAP_COUNTS"}, "never_early"},
 	{"doubt goes by the median of those that answer", check{"clocks", "DOUBT_BY_MEDIAN"}, "late_is_doubted"},
 	{"a birth is held before its reply has come", check{"horizon", "HELD_WHILE_UNPACKING"}, "applies_once"},

@@ -14,8 +14,8 @@ This file then said that the leader sees the same in both cases. It does not: it
 
 **Cost.** None while clocks are right. A dead voter's cap never rises, so if the date was once behind, as just after the leader's clock was set back, that voter no longer outvotes two slow clocks. Timers are then late until those are corrected.
 
-**What remains.** A clock that was fast together with most others, when it died, was never outvoted. [The limits](../../docs/limits.md#a-dead-voters-clock) have the proof.
+**What remains.** A clock that was fast together with most others, when it died, was never outvoted. That was taken for a limit, and [has since been fixed](a-dead-voters-clock-deleted-live-sessions.md).
 
-**A second reader** (a model) found that the proof holds, given the promise that two wrong clocks change nothing, which it now cites. The limit claimed too much: the dead clock must itself have been fast, and it stops counting for good once the date has been right. `TestAVoterThatDiesAmongFastClocksStillCountsAsFast` shows both.
+**A second reader** (a model) found that the proof holds, given the promise that two wrong clocks change nothing, which it now cites. The limit claimed too much: the dead clock must itself have been fast, and it stops counting for good once the date has been right.
 
-**Test.** `TestADeadVotersFastClockStaysOutvoted`, `TestAFastClockOfTheLeaderCompletesNoMajorityOfEarlierReadings`, `TestADeadVotersRightClockStillOutvotesTwoSlowOnes`, and `spec/clocks.pml`.
+**Test.** `TestADeadVotersFastClockStaysOutvoted`, `TestAFastClockOfTheLeaderCompletesNoMajorityOfEarlierReadings`, and `spec/clocks.pml`.

@@ -16,5 +16,5 @@
 
 **Two more ways** were found by another tester of the core (a model), by reading. A voter with a fast clock took the latest date that its readings allowed, so slow links made expiries early by their delay. It now takes the earliest.
 And two voters that had died with fast clocks outvoted two living ones for ever. With three fresh readings, the date of expiries is now never later than their median. `TestAVoterWithAFastClockEndsNoSessionEarly` shows both.
-At first that held for four too, and a tester of the fix (a model) stopped all timers with two slow clocks and one dead voter (`TestTwoSlowClocksBesideOneDeadVoterDelayNoExpiry`).
+At first that held for four too, and a tester of the fix (a model) stopped all timers with two slow clocks and one dead voter. [That delay is now accepted](a-dead-voters-clock-deleted-live-sessions.md).
 A clock that is fast by less than the delay of its links still cannot be told from a right one.

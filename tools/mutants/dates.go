@@ -7,8 +7,11 @@ var dateMutants = []mutant{
 	{"dates: an outvoted clock counts again once it is silent", "TestADeadVotersFastClockStaysOutvoted", []edit{
 		{"protocol/voter/clocks.go", "min(date, cmp.Or(r.limit, date))", "date"},
 	}},
-	{"dates: a silent clock stops counting", "TestADeadVotersRightClockStillOutvotesTwoSlowOnes", []edit{
-		{"protocol/voter/clocks.go", "if r.expires != 0 {", "if now < r.expires {"},
+	{"dates: a silent clock counts", "TestADeadVotersClockEndsNoSessionEarly", []edit{
+		{"protocol/voter/clocks.go", "if enoughAnswer && ", "if false && enoughAnswer && "},
+	}},
+	{"dates: a voter that outvotes a slower clock asks no sooner", "TestADeadVotersClockEndsNoSessionEarly", []edit{
+		{"protocol/voter/clocks.go", "own-r.latest > clocksSlack", "false"},
 	}},
 	{"dates: a voter's own leap counts before it has asked again", "TestAFastClockOfTheLeaderCompletesNoMajorityOfEarlierReadings", []edit{
 		{"protocol/voter/clocks.go", "min(own, cmp.Or(c.ownThen, own))", "own"},

@@ -93,7 +93,7 @@ var eraMutants = []mutant{
 		{"protocol/voter/clocks.go", " && from.Boot == e.clocks.holders[from.Slot]", ""},
 	}},
 	{"eras: stale clocks count for no expiry", "TestTwoFastClocksEndNoSessionEarlyWhoeverIsSilent", []edit{
-		{"protocol/voter/clocks.go", "return now + e.clocks.forExpiry(own, now)", "return now + e.clocks.median(own, now)"},
+		{"protocol/voter/clocks.go", "return now + e.clocks.reached(own, now)", "return now + e.clocks.median(own, now)"},
 	}},
 	{"eras: voters beside a silent witness need no naming", "TestAPlanWithoutAWitnessNamesTheVotersThatCouldServeOnItsReceipts", []edit{
 		{"operate/rescue/plan.go", "return append(names, unseenVoters(f.Survey)...)", "return names"},
