@@ -44,7 +44,7 @@ var clientMutants = []mutant{
 		{"serve/proxy/gets.go", "if !s.unchanged {", "if s.reply == nil {"},
 	}},
 	{"a run of GETs overtakes a hung-up program's write", "serve/proxy.TestARunOfGetsWaitsForTheWritesOfAProgramThatHasHungUp", []edit{
-		{"serve/proxy/gets.go", "|| c.server.hasOrphans()", ""},
+		{"serve/proxy/gets.go", "upTo: g.behind,", ""},
 	}},
 	{"the proxy reorders a pipeline", "serve/proxy.TestAConnectionsCommandsTakeEffectInTheOrderSent", []edit{
 		{"serve/proxy/sequence.go", "if q.unordered {", "if true {"},
@@ -68,7 +68,13 @@ var clientMutants = []mutant{
 		{"store/session/replies.go", "} else if res.Status == Needs {", "} else if res.Status == Needs || res.Status == Early {"},
 	}},
 	{"the proxy does not read ahead", "serve/proxy.TestAProgramThatHasHungUpGivesUpItsPlace", []edit{
-		{"serve/proxy/intake.go", "if in.readerHere || in.readingAhead || in.ended ||", "if true ||"},
+		{"serve/proxy/intake.go", "if in.readerHere || in.readingAhead || in.closed ||", "if true ||"},
+	}},
+	{"the proxy handles input before it knows who has hung up", "serve/proxy.TestProgramsThatHangUpInFailoversSeeOneRedis", []edit{
+		{"serve/proxy/pipeline.go", "c.server.hangUps.catchUp()", ""},
+	}},
+	{"a departed connection waits for no other", "serve/proxy.TestTwoProgramsThatHaveHungUpDoNotWaitForEachOther", []edit{
+		{"serve/proxy/departures.go", "p.upTo = own - 1", "p.upTo = 0"},
 	}},
 	{"the proxy fails a read for lack of time", "serve/proxy.TestAReadWaitsUntilItIsAnswered", []edit{
 		{"serve/proxy/reads.go", "if c.pipeline.writes {", "if true {"},

@@ -123,9 +123,11 @@ func (v *reserving) send(c *conn, ctx context.Context, cmd *command, _ [][]byte)
 	if v.id != nil && cmd.Name != "SESSION.PUT" {
 		return noOwnID, nil
 	}
-	if err := c.awaitHolders(ctx, v.aliases...); err != nil {
+	if err := c.awaitHolders(ctx, true, v.aliases...); err != nil {
 		return nil, err
 	}
+	ctx, done := c.afterDeparted(ctx)
+	defer done()
 	return asReply(c.sendWrite(ctx, func(ctx context.Context) ([]byte, error) {
 		fleet, w := c.server.cfg.Fleet, v.writes[0]
 		if cmd.Name == "SESSION.ATOMIC" {
@@ -139,8 +141,8 @@ func (v *reserving) send(c *conn, ctx context.Context, cmd *command, _ [][]byte)
 // lookUpIn returns the sender of a SESSION.LOOKUP. A session of another database is as good as none.
 func lookUpIn(prefix string) sender {
 	return func(c *conn, ctx context.Context, _ *command, words [][]byte) ([]byte, error) {
-		if err := c.awaitHolders(ctx, words[1]); err != nil {
-			return nil, err
+		if err := c.awaitHolders(ctx, false, words[1]); err != nil {
+			return nil, c.unlessAbandoned(err)
 		}
 		reply, err := c.sendRead(ctx, func() ([]byte, error) { return c.server.cfg.Fleet.Lookup(ctx, string(words[1])) })
 		if errors.Is(err, client.ErrNotFound) || err == nil && !bytes.HasPrefix(keyOf(reply), []byte(prefix)) {

@@ -6,6 +6,7 @@
 //  1. Each command that it has received is applied once, even if the program then hangs up.
 //  2. One connection's commands take effect in the order sent, and all replies come in that order. If it is
 //     unordered, only those on one hash slot do. A listing always waits for all before it, and holds up all after it.
+//     A command also comes after the writes of every connection that had hung up when it arrived.
 //  3. An error reply means that the command was not applied. If the proxy cannot be sure of that, it
 //     closes the connection in place of the reply, and starts nothing more from it.
 //  4. A listing covers every group, even while hash slots move.
@@ -14,7 +15,7 @@
 //
 // To follow a command, read conn.go (from the socket), order.go and sequence.go (when it may start), forward.go
 // (to the fleet, and which errors are true) and outbox.go (back to the socket). memory.go has the bounds.
-// orphans.go has what others wait for once a program has hung up, and reach.go where.
+// departures.go has the queue in which others wait once a program has hung up, and reach.go says where.
 // lone.go is the short way for a command that is all its connection has, and gets.go for a pipeline of GETs.
 // aliases.go, owners.go, pools.go and consumers.go have the commands whose steps the Go client takes.
 // reads.go and pipeline.go say how long a read waits.

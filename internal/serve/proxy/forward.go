@@ -201,6 +201,11 @@ func (c *conn) sendApart(ctx context.Context, cmd *command, words [][]byte, turn
 	for hashSlot, p := range parts {
 		sending.Go(func() {
 			turns[hashSlot].await()
+			ctx, done := ctx, func() {}
+			if cmd.writes() {
+				ctx, done = c.afterDeparted(ctx)
+			}
+			defer done()
 			if !c.maySend() {
 				p.err = errAbandoned
 				return

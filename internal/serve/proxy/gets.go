@@ -30,6 +30,7 @@ const (
 type get struct {
 	key      []byte
 	hashSlot int
+	behind   uint64              // as its request's
 	next     atomic.Pointer[get] // is set if the connection's next request is one too
 
 	passes  int
@@ -42,7 +43,7 @@ type get struct {
 func (c *conn) joinGets(r *request) {
 	last := c.sequence.lastGet
 	if r.ordered && r.words != nil && r.command.Name == "GET" {
-		r.get = &get{key: r.words[1], hashSlot: r.hashSlots[0]}
+		r.get = &get{key: r.words[1], hashSlot: r.hashSlots[0], behind: r.behind}
 	}
 	c.sequence.lastGet = r.get
 	if last != nil {
@@ -55,13 +56,15 @@ func (c *conn) readRun(first *request) {
 	var run, unseen []*get
 	trips := 0 // that they would take in turn, since neighbours in one hash slot go together
 	for g := first.get; g != nil && g.passes < mostPasses && !c.isLate(g.hashSlot); g = g.next.Load() {
+		if c.server.departures.holdUp(precedence{upTo: g.behind, hashSlots: []int{g.hashSlot}}) {
+			break
+		}
 		if len(run) == 0 || g.hashSlot != run[len(run)-1].hashSlot {
 			trips++
 		}
 		run = append(run, g)
 	}
-	// Each must wait for the orphans that were there when it came.
-	if trips < leastTrips || c.server.hasOrphans() || !c.maySend() {
+	if trips < leastTrips || !c.maySend() {
 		return
 	}
 	ctx, done := c.callContext(first)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -44,7 +45,7 @@ func (c *conn) logIn(password []byte) bool {
 	if !right {
 		c.audit(audit.LoginFailed, "password")
 	}
-	if !c.authenticated.Load() && !c.server.guesses.awaitVerdict(c.whole, c.loginEnds, right) {
+	if !c.authenticated.Load() && !c.awaitVerdict(right) {
 		c.abort() // or it would be told that the password is wrong
 		return false
 	}
@@ -75,21 +76,44 @@ const guessesPerSecond = 100
 type guesses struct {
 	turn  *semaphore.Weighted
 	wrong *rate.Limiter
+	mu    sync.Mutex
+	held  int // logins
 }
 
-func newGuesses() guesses {
-	return guesses{semaphore.NewWeighted(1), rate.NewLimiter(guessesPerSecond, guessesPerSecond)}
+func newGuesses() *guesses {
+	return &guesses{turn: semaphore.NewWeighted(1), wrong: rate.NewLimiter(guessesPerSecond, guessesPerSecond)}
 }
 
-// awaitVerdict reports whether a login's turn has come before the deadline.
-func (g guesses) awaitVerdict(ctx context.Context, deadline time.Time, right bool) bool {
+// awaitVerdict reports whether a login's turn has come in time.
+func (c *conn) awaitVerdict(right bool) (came bool) {
+	g := c.server.guesses
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	came = g.held == 0 && g.wrong.Tokens() >= 1
+	if !came {
+		g.held++
+		g.mu.Unlock()
+		c.holdUpStranger(func() { came = g.awaitTurn(c.whole, c.loginEnds, right) })
+		g.mu.Lock()
+		g.held--
+	} else if !right {
+		g.wrong.Reserve()
+	}
+	return came
+}
+
+func (g *guesses) awaitTurn(ctx context.Context, deadline time.Time, right bool) bool {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	if g.turn.Acquire(ctx, 1) != nil {
 		return false
 	}
 	defer g.turn.Release(1)
-	time.Sleep(time.Duration((1 - g.wrong.Tokens()) * float64(time.Second) / guessesPerSecond))
+	select {
+	case <-time.After(time.Duration((1 - g.wrong.Tokens()) * float64(time.Second) / guessesPerSecond)):
+	case <-ctx.Done():
+		return false
+	}
 	if !right {
 		g.wrong.Reserve()
 	}

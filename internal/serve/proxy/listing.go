@@ -66,10 +66,10 @@ func (c *conn) query(pattern []byte, options ...[]byte) query {
 	return query{name: "SESSION.SCAN", prefix: prefix, options: options}
 }
 
-// awaitOrphans waits for those that a query could see, and no others: theirs may be a group that is down.
-func (c *conn) awaitOrphans(q query) {
+// awaitWritesFor waits for the departed writes that a query could see, and no others: theirs may be a group that is down.
+func (c *conn) awaitWritesFor(q query) {
 	if q.anchor == "" {
-		c.awaitOrphansOf(c.stretch.ctx, reach{everywhere: true})
+		c.awaitToList(anywhere)
 	} else {
 		c.awaitTurnOf([]byte(q.anchor))
 	}
@@ -86,7 +86,7 @@ func (c *conn) awaitTurnOf(key []byte) {
 		c.endListing = func() { keep(); done() }
 		c.jobs.awaitAll(c.stretch.ctx)
 	}
-	c.awaitOrphansOf(c.stretch.ctx, reach{routes: [][]byte{key}})
+	c.awaitToList([]int{hashSlot})
 }
 
 // escape returns the pattern that matches only a text.
@@ -189,7 +189,7 @@ func (c *conn) everyKey(pattern []byte) query {
 
 // walk lists every group to its end, and calls use with the result.
 func (c *conn) walk(q query, keepKeys bool, use func([]found) []byte) []byte {
-	c.awaitOrphans(q)
+	c.awaitWritesFor(q)
 	w := walk{conn: c, query: q, keepKeys: keepKeys, done: map[string]found{}}
 	defer func() { c.out.hold(-w.bytes.Load()) }()
 	for {
@@ -342,7 +342,7 @@ func (c *conn) scan(args [][]byte) []byte {
 }
 
 func (c *conn) nextPage(cursor uint64, q query) []byte {
-	c.awaitOrphans(q)
+	c.awaitWritesFor(q)
 	for {
 		reply, err := c.scanFrom(cursor, q)
 		if err == nil {

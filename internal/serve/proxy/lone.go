@@ -76,7 +76,7 @@ func (c *conn) beginAlone(cmd *command, words [][]byte) bool {
 	defer c.solo.mu.Unlock()
 	group, late := s.cfg.Fleet.GroupOf(l.hashSlot)
 	// The intake's timer was set when the input arrived, and must still be running.
-	usual := !late && time.Since(c.in.arrived) < readAheadAfter/2 && !s.hasOrphans()
+	usual := !late && time.Since(c.in.arrived) < readAheadAfter/2 && !s.departures.holdUp(c.precedenceIn([]int{l.hashSlot}))
 	taken := usual && len(l.words[1]) <= session.MaxKey && s.takeFreeRoomIn(&l.room, group, costOf(sizeOf(l.words), 1))
 	if !taken {
 		idleLones.Put(l)
@@ -160,7 +160,7 @@ func (c *conn) makeJob() {
 		r.ctx, r.done, r.release = s.ctx, s.leave, c.keepForRead(r.room)
 	}
 	r.place = c.out.reserve()
-	j, _ := c.jobs.add(r, r.hashSlots, &c.server.orphans) // which are later than its call
+	j, _ := c.jobs.add(r, r.hashSlots)
 	c.jobs.putLast(j)
 	go func() {
 		ctx, done := c.callContext(r)

@@ -9,6 +9,7 @@ import (
 
 // A command that has waited behind others may still be in progress a timeout after its arrival. It is then overdue, and
 // goes on only while its groups answer. Otherwise a second outage would hold its pipeline until a library sent it again.
+// A program that has hung up is not waiting, so its commands outlast a failover.
 
 // A late group is asked about so often in one probeTime.
 const looksPerProbe = 10
@@ -40,7 +41,7 @@ func (c *conn) untilOverdue(ctx context.Context, due time.Time, hashSlots []int)
 			if late {
 				lateSince[group] = since
 			}
-			if late && now.Sub(since) >= probeTime || c.backlog.hasFailed(group) {
+			if late && now.Sub(since) >= probeTime && !c.hasDeparted() || c.backlog.hasFailed(group) {
 				c.backlog.note(group, false)
 				c.timedOut.Store(true)
 				cancel()

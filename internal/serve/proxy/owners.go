@@ -19,8 +19,6 @@ var syntaxError = failure("ERR syntax error: see docs/reference/proxy-commands.m
 // A fleetWrite checks a command's arguments, and returns the call that performs it, or nil if they are bad.
 type fleetWrite func(c *conn, args [][]byte) func(context.Context) ([]byte, error)
 
-var errBehindOrphans = errors.New("the writes of a program that has hung up are still waiting for the fleet")
-
 // alone performs a write after all the connection's earlier commands, and before it reads another. A hang-up does not stop it.
 func (parse fleetWrite) alone(cmd *command) func(*conn, [][]byte) []byte {
 	return func(c *conn, args [][]byte) (reply []byte) {
@@ -37,10 +35,11 @@ func (parse fleetWrite) alone(cmd *command) func(*conn, [][]byte) []byte {
 				return
 			}
 			r.ctx, r.done = context.WithTimeout(c.owed, c.server.cfg.Timeout)
+			err := c.awaitDeparted(r.ctx, c.precedenceIn(reach.hashSlots()), true)
+			c.makeUpForWait(r)
 			defer r.done()
-			c.awaitOrphansOf(r.ctx, reach)
-			if r.ctx.Err() != nil {
-				reply = c.conclude(nil, errBehindOrphans)
+			if err != nil {
+				reply = c.conclude(nil, err)
 			} else if c.maySend() {
 				ctx, done := c.callContext(r)
 				defer done()
@@ -127,7 +126,7 @@ func (c *conn) ownerFences(args [][]byte) []byte {
 		return syntaxError
 	}
 	ctx, database := c.stretch.ctx, c.prefix()
-	c.awaitFleetWrites(ctx)
+	c.awaitToList(fleetWide)
 	return c.conclude(asReply(c.sendRead(ctx, func() ([]byte, error) {
 		fences, err := c.server.cfg.Client.OwnerFences(ctx)
 		var each [][]byte

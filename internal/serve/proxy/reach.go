@@ -6,8 +6,8 @@ import (
 	"example.com/muster/internal/store/keyspace"
 )
 
-// A reach is where a command takes effect. The command waits for the orphans there, and others wait
-// for it there once its program has hung up. Jobs, wills and writes that run alone all take it from reachOf.
+// A reach is where a command takes effect. The command waits for departed connections' writes there, and others wait
+// for it there once its program has hung up. Jobs, surveys and writes that run alone all take it from reachOf.
 type reach struct {
 	everywhere bool
 	// routes has a key for each hash slot. It begins with the command's own keys, and goes on with what it reserves.
@@ -46,4 +46,45 @@ func hashSlotsOf(routes [][]byte) []int {
 	}
 	slices.Sort(hashSlots)
 	return slices.Compact(hashSlots)
+}
+
+// Beside the real hash slots, a command may wait in these.
+const (
+	// anyHashSlot has a write if any hash slot has.
+	anyHashSlot = keyspace.HashSlots + iota
+	// allHashSlots has only the writes that go everywhere, which are those that change a fence or a consumer.
+	allHashSlots
+)
+
+var anywhere, fleetWide = []int{anyHashSlot}, []int{allHashSlots}
+
+func (r reach) hashSlots() []int {
+	if r.everywhere {
+		return anywhere
+	}
+	return hashSlotsOf(r.routes)
+}
+
+// A hashSlotSet is the sum of some writes' reaches.
+type hashSlotSet struct {
+	everywhere bool
+	bits       []uint64 // nil while it is empty
+}
+
+func (s *hashSlotSet) add(hashSlots []int) {
+	for _, hashSlot := range hashSlots {
+		if s.bits == nil {
+			s.bits = make([]uint64, allHashSlots/64+1)
+			s.add(anywhere)
+		}
+		s.bits[hashSlot/64] |= 1 << (hashSlot % 64)
+	}
+}
+
+func (s *hashSlotSet) clone() hashSlotSet { return hashSlotSet{s.everywhere, slices.Clone(s.bits)} }
+
+func (s *hashSlotSet) meets(hashSlots []int) bool {
+	return slices.ContainsFunc(hashSlots, func(hashSlot int) bool {
+		return s.everywhere || s.bits != nil && s.bits[hashSlot/64]&(1<<(hashSlot%64)) != 0
+	})
 }

@@ -138,8 +138,9 @@ func (c *conn) sendRead(ctx context.Context, read func() ([]byte, error)) ([]byt
 	return nil, c.unlessAbandoned(err)
 }
 
+// unlessAbandoned is the error of a read that has run out of time. After a hang-up it must not fail the writes behind it.
 func (c *conn) unlessAbandoned(err error) error {
-	if c.wanted.Err() != nil {
+	if c.wanted.Err() != nil || c.hungUp.Load() {
 		return errAbandoned
 	}
 	return err

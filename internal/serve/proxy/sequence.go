@@ -67,6 +67,7 @@ func (c *conn) leaveQueue(r *request) {
 // takeTurn is called for each of a job's requests before it is sent. The job before, if it had one, has ended unless the request is linked to it.
 func (c *conn) takeTurn(r *request, before *job, beforeHasEnded bool) {
 	c.leaveQueue(r)
+	c.makeUpForWait(r)
 	if !r.ordered {
 		return
 	}
