@@ -187,25 +187,40 @@ func (c *conn) awaitDeparted(ctx context.Context, p precedence, writes bool) err
 	return nil
 }
 
-// afterDeparted returns the context of a write. If its program has gone, its time counts from the last answer to those that it waited for.
+// creditEnds returns the deadline of a departed connection's commands, whose time counts from the last answer to those that
+// they waited for. With the moment, it outlasts a write that they waited for and that was begun at that answer. It may be zero.
+func (c *conn) creditEnds() time.Time {
+	if progressAt := c.departure.progressAt.Load(); progressAt != nil && c.hasDeparted() {
+		return progressAt.Add(c.server.cfg.Timeout + c.server.moment())
+	}
+	return time.Time{}
+}
+
+// afterDeparted returns the context of a write that has waited, which lasts until creditEnds at least.
 func (c *conn) afterDeparted(ctx context.Context) (_ context.Context, done func()) {
-	deadline, has := ctx.Deadline()
-	progressAt := c.departure.progressAt.Load()
-	if !has || progressAt == nil || !c.hasDeparted() || !progressAt.Add(c.server.cfg.Timeout).After(deadline) || c.owed.Err() != nil {
+	ends := c.creditEnds()
+	if deadline, has := ctx.Deadline(); !has || !ends.After(deadline) || c.owed.Err() != nil {
 		return ctx, func() {}
 	}
-	// With the moment, it outlasts a write that it waited for and that was begun at that answer.
-	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), progressAt.Add(c.server.cfg.Timeout+c.server.moment()))
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), ends)
 	stop := context.AfterFunc(c.owed, cancel)
 	return ctx, func() { stop(); cancel() }
 }
 
-// makeUpForWait applies afterDeparted to a request.
+// makeUpForWait does the same for a request. A program that has closed only its sending side still wants its reads.
 func (c *conn) makeUpForWait(r *request) {
-	if !r.writes {
+	ends := c.creditEnds()
+	if ends.IsZero() {
 		return
 	}
-	if ctx, done := c.afterDeparted(r.ctx); ctx != r.ctx {
+	ctx, done := r.ctx, r.done
+	if r.writes {
+		ctx, done = c.afterDeparted(ctx)
+	} else if ctx.Err() != nil && time.Until(ends) > 0 {
+		ctx, done = context.WithDeadline(c.wanted, ends)
+		c.timedOut.Store(false)
+	}
+	if ctx != r.ctx {
 		r.done()
 		r.ctx, r.done = ctx, done
 	}

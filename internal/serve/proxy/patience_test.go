@@ -22,7 +22,7 @@ func TestAProgramThatHasHungUpOutwaitsAnotherThatIsBeingServed(t *testing.T) {
 		commands, calls []string
 	}{
 		"writes":              {commands: []string{"SET a 1", "SET b 2"}, calls: []string{"once SET a 1", "once SET b 2"}},
-		"behind a read":       {commands: []string{"GET a", "SET a 1"}, calls: []string{"EXISTS a", "once SET a 1"}},
+		"behind a read":       {commands: []string{"GET a", "SET a 1"}, calls: []string{"GET a", "once SET a 1"}},
 		"a split write":       {commands: []string{"DEL a b"}, calls: []string{"once DEL a"}},
 		"with a long timeout": {timeout: time.Hour, commands: []string{"SET a 1"}, calls: []string{"once SET a 1"}},
 	} {
