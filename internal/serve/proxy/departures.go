@@ -213,16 +213,15 @@ func (c *conn) makeUpForWait(r *request) {
 	if ends.IsZero() {
 		return
 	}
-	ctx, done := r.ctx, r.done
 	if r.writes {
-		ctx, done = c.afterDeparted(ctx)
-	} else if ctx.Err() != nil && time.Until(ends) > 0 {
-		ctx, done = context.WithDeadline(c.wanted, ends)
-		c.timedOut.Store(false)
-	}
-	if ctx != r.ctx {
+		if ctx, done := c.afterDeparted(r.ctx); ctx != r.ctx {
+			r.done()
+			r.ctx, r.done = ctx, done
+		}
+	} else if r.ctx.Err() != nil && time.Until(ends) > 0 {
 		r.done()
-		r.ctx, r.done = ctx, done
+		r.ctx, r.done = context.WithDeadline(c.wanted, ends)
+		c.timedOut.Store(false)
 	}
 }
 
