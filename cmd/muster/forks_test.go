@@ -122,7 +122,11 @@ func TestTheCommandsThatAForkOffersKeepTheChosenCopy(t *testing.T) {
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
 	further := filepath.Join(f.EmptyDir(), "further")
 	f.MustRun("salvage", "--data", first, "--to", further)
-	wantText(t, f.recoverKeepingCopies("--group", "0", "--salvaged", further), "Not used: the saved log of group 0", "goes further than its disks")
+	f.Await("the plan names the file that it would give up", func() error {
+		out, _ := f.Run("recover", "--group", "0", "--salvaged", further)
+		return rig.Says(out, "Not salvaged:", "in the saved log of group 0", "goes further than its disks", "--give-up-copies")
+	})
+	f.recoverKeepingCopies("--group", "0")
 	f.awaitAll()
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
 	second := disk() // which has the higher term, and lacks those hash slots
@@ -135,9 +139,9 @@ func TestTheCommandsThatAForkOffersKeepTheChosenCopy(t *testing.T) {
 	f.AwaitSettled(0)
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
-	f.Await("the plan passes over a forked log", func() error {
+	f.Await("the plan names a forked log", func() error {
 		out, _ := f.Run("recover", "--group", "0", "--salvaged", further)
-		return rig.Says(out, "Not used:", "is not known to be of the same history")
+		return rig.Says(out, "Not salvaged:", "is not known to be of the same history")
 	})
 
 	f.latchAndWait(0, len(f.voters[0]))

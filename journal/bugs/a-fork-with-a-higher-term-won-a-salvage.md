@@ -43,7 +43,7 @@ A plan without files does not apply the rule, and `--side` chooses among the vot
 But that shows only that no plan can tell, and the limit said that the trial must win *unasked*. In the true run the copy can win just as well by `--copy`, and no promise forbids the question, since an operator is confirming a plan already. Promise 5 prefers it to a guess.
 So asking is a fix, whose cost is one more command. The operator may know what the records do not. The limit also had no test, and the displacing in `salvage --data` is outside the proof. Both cases were then a known issue, until [the rule was turned round](#unproved-is-never-chosen-unasked).
 
-The manual left out that between two latched logs a later epoch wins without proof (`TestAmongLatchedLogsALaterEpochWinsWithoutProof`). That is right unless voters run on a trial's disks, since the later owner has served.
+The manual left out that between two latched logs a later epoch wins without proof. That was wrong if voters ran on a trial's disks, and [it now needs proof](a-plan-gave-up-copies-that-it-did-not-name.md).
 A fork of three with three `--copy` flags held (`TestTheFirstNamedOfThreeForksWins`), and so did one across a restore (`TestALogThatWasRestoredAndOneFromBeforeThatHaveForked`).
 By reading, a serving source's parcel has no arrivals in its descent, so an earlier owner's file makes a needless fork with it. That asks, and loses nothing.
 

@@ -32,7 +32,7 @@ var salvageMutants = []mutant{
 		{forksPlan, "c.Descent.Contains(hashSlot, other.Descent.Log)", "c.Last.Compare(other.Last) >= 0"},
 	}},
 	{"salvage: a later epoch always wins", "TestALaterEpochWinsUnaskedOnlyIfItDescendsFromTheSavedLog", []edit{
-		{forksPlan, "order > 0 && inService", "order > 0 && (inService || true)"},
+		{forksPlan, "order > 0 && inService && ", "order > 0 || inService && "},
 	}},
 	{"salvage: the operator's choice is not followed", "TestTheOperatorChoosesBetweenASavedLogAndASourceThatWasRecoveredOnLessAndHasLatchedAgain", []edit{
 		{forksPlan, "winner != nil && c.equals(winner, hashSlot)", "winner != nil"},
@@ -45,6 +45,21 @@ var salvageMutants = []mutant{
 	}},
 	{"salvage: a log outside the plan needs no proof", "TestATrialsLogInAGroupOutsideThePlanNeverWinsUnasked", []edit{
 		{forksPlan, " && p.partOf(c.Group) != nil", ""},
+	}},
+	{"salvage: a log of the plan's own displaces another without proof", "TestATrialsDisksInAGroupOfThePlanDisplaceNoCopyUnasked", []edit{
+		{forksPlan, "c.Unproved = !serves && ", "c.Unproved = p.partOf(c.Group) == nil && !serves && "},
+	}},
+	{"salvage: among latched logs a later epoch wins", "TestAmongLatchedLogsALaterEpochWinsOnlyWithProof", []edit{
+		{forksPlan, "(c.isVouchedFor || ", "(true || "},
+	}},
+	{"salvage: a file of a later epoch is passed over", "TestAFileFillsAHashSlotWhoseMoveWasLostWithTheRecords", []edit{
+		{salvagePlan, `(c.Saved != "" || c.epochs`, "(c.epochs"},
+	}},
+	{"salvage: a plan is not audited", "TestAPlanNamesAGroupsOwnFileThatGoesFurtherThanItsDisks", []edit{
+		{"operate/rescue/plan.go", "p.audit()", ""},
+	}},
+	{"salvage: a target awaits two senders", "TestTheOperatorsChoiceBetweenTwoSendersOfOneEpochHolds", []edit{
+		{"operate/rescue/redo.go", " && !p.hasOtherSender(source, hashSlot, epoch)", ""},
 	}},
 	{"salvage: a trial's file lets a group delete its copy", "TestATrialsFileStandsForNoDisk", []edit{
 		{salvagePlan, "c.standsFor(own, hashSlot)", "c.contains(own, hashSlot)"},

@@ -87,10 +87,10 @@ func TestTheOperatorChoosesBetweenASavedLogAndASourceThatWasRecoveredOnLessAndHa
 				e := examineAll(f)
 				e.Saved = better
 				if choice == "the file" {
-					carryOut(f, choosing(f, e, better[0].Name()))
+					carryOutWithoutTheRestOf(f, choosing(f, e, better[0].Name()), better[0])
 					stillHas(f, 1, "{ue}later")
 				} else {
-					carryOut(f, choosing(f, e, "g0-voters"))
+					carryOutWithoutTheRestOf(f, choosing(f, e, "g0-voters"), better[0])
 					servedBy(f, 1)
 					kept()
 				}

@@ -60,13 +60,13 @@ func TestALogThatWasRestoredAndOneFromBeforeThatHaveForked(t *testing.T) {
 		latchOn(f, f.World, after)
 		e := examineAll(f)
 		e.Saved = saved
-		carryOut(f, choosing(f, e, "g0-voters"))
+		carryOutWithoutTheRestOf(f, choosing(f, e, "g0-voters"), saved[0])
 		stillHas(f, 1, "{ue}restored")
 	})
 }
 
-// Group 0 has served without the write, so its better disks turn up too late. See docs/limits.md.
-func TestAmongLatchedLogsALaterEpochWinsWithoutProof(t *testing.T) {
+// Group 0 has served without the write before its better disks turn up.
+func TestAmongLatchedLogsALaterEpochWinsOnlyWithProof(t *testing.T) {
 	ownersScenario(t, 3, func(f *Fleet, _ func()) {
 		older := f.BackUp()
 		save(f.World, "{ue}later")
@@ -80,7 +80,7 @@ func TestAmongLatchedLogsALaterEpochWinsWithoutProof(t *testing.T) {
 		f.Run(second)
 		rollBackAcross(f, func() { moveTo(f, 2) })
 		latchOn(f, f.World, better)
-		recoverAllLosingNoHashSlot(f)
+		carryOut(f, choosing(f, examineAll(f), "g1-voters"))
 		servedBy(f, 2)
 		f.Require("the lost write stays lost", answerOf(f, 2, get("{ue}later")).Status == session.NotFound)
 	})

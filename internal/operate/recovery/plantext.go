@@ -33,15 +33,16 @@ func PrintPlan(p admin.Printer, plan *rescue.Plan) {
 			continue
 		}
 		printRecords(p, g)
-		for _, c := range plan.Unused(g) {
-			printUnused(p, g, &c)
-		}
 		if len(g.Forks) > 0 {
 			printForks(p, g.Forks)
 			continue
 		}
 		printLosses(p, g)
 		closesAliases = closesAliases || g.Lossy
+	}
+	for _, u := range plan.Unused {
+		p.Printf("%s %s. The groups that own those have lost nothing since their last recovery, and take no copy. Keep the folder unless that recovery used it.\n",
+			p.Alarm("Not used:"), describeUnkept(u))
 	}
 	if closesAliases {
 		p.Printf("%s a group that may lose writes refuses commands on aliases until this command has repaired them, for which every group must serve. "+
@@ -140,9 +141,12 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 	for _, missing := range g.Missing {
 		p.Printf("  %s hash slots %d-%d, which moved here. Whatever they held is lost.\n", p.Alarm("Start empty:"), missing.First, missing.Last)
 	}
+	for _, u := range g.GivenUp {
+		printGivenUp(p, g, u)
+	}
 	if len(g.Forgone) > 0 {
 		p.Printf("  %s the disks of groups %v may have hash slots that this log lacks, from before they moved here.\n", p.Alarm("Not salvaged:"), g.Forgone)
-	} else if len(g.Missing) > 0 {
+	} else if len(g.Missing) > 0 && len(g.GivenUp) == 0 {
 		p.Printf("  If you have older disks of the groups that they came from, `muster salvage --data` reads those for --salvaged.\n")
 	}
 	if len(g.NeededBy) > 0 {
@@ -176,26 +180,53 @@ func describeCopy(c *rescue.Copy) string {
 	return fmt.Sprintf("the saved log of group %d in %s, to entry %d of term %d", c.Group, c.Path, c.Last.Index, c.Last.Term)
 }
 
-func printUnused(p admin.Printer, g *rescue.GroupPlan, c *rescue.Copy) {
-	how := "goes further than its disks"
-	if !c.Descent.Log.Continues(g.Survey.Lineage) {
-		how = "is not known to be of the same history as its disks, so each may have writes that the other lacks"
+func printGivenUp(p admin.Printer, g *rescue.GroupPlan, u rescue.Unkept) {
+	p.Printf("  %s %s.", p.Alarm("Not salvaged:"), describeUnkept(u))
+	switch c := u.From; {
+	case c.Saved == "":
+		p.Printf(" That log may have writes that this plan would lose. `muster salvage` saves it for --salvaged.\n")
+		return
+	case c.Group != g.Group.Number:
+		p.Printf(" That log may have writes that this plan would lose.")
+	case c.Descent.Log.Continues(g.Survey.Lineage):
+		p.Printf(" That log goes further than its disks.")
+	default:
+		p.Printf(" That log is not known to be of the same history as its disks, so each may have writes that the other lacks.")
 	}
-	p.Printf("  %s %s, %s. To keep that log, start a voter on the disk that it was read from. "+
-		"If that is gone, move this group's disks away, and start its voters on empty ones.\n", p.Alarm("Not used:"), describeCopy(c), how)
+	p.Printf(" To keep it, start its voters on the disks that it was read from. "+
+		"If those are gone, save the present disks of group %d with `muster salvage`, move them away, start its voters on empty ones, and give both folders.\n", g.Group.Number)
+}
+
+func describeUnkept(u rescue.Unkept) string {
+	sessions := "the sessions"
+	if u.From.Contents != nil {
+		sessions = admin.Count(u.From.Contents.SessionsIn(u.HashSlots...), "session")
+	}
+	return fmt.Sprintf("%s of hash slots %s in %s", sessions, describeRanges(u.HashSlots), describeCopy(u.From))
+}
+
+// rangesShown is the most ranges of hash slots that one line lists.
+const rangesShown = 16
+
+func describeRanges(hashSlots []keyspace.Range) string {
+	var ranges []string
+	for _, r := range hashSlots[:min(len(hashSlots), rangesShown)] {
+		ranges = append(ranges, fmt.Sprintf("%d-%d", r.First, r.Last))
+	}
+	text := strings.Join(ranges, ",")
+	if rest := hashSlots[len(ranges):]; len(rest) > 0 {
+		text += fmt.Sprintf(" and %d more up to %d", keyspace.Count(rest), rest[len(rest)-1].Last)
+	}
+	return text
 }
 
 func printForks(p admin.Printer, forks []*rescue.Fork) {
 	for _, f := range forks {
-		var ranges []string
-		for _, r := range f.HashSlots {
-			ranges = append(ranges, fmt.Sprintf("%d-%d", r.First, r.Last))
-		}
 		doubt := "each of these copies of hash slots %s may have writes that the others lack"
 		if len(f.Copies) == 1 {
 			doubt = "the only copy of hash slots %s may not be the one that clients wrote to"
 		}
-		p.Printf("  %s "+doubt+".\n", p.Alarm("Forked:"), strings.Join(ranges, ","))
+		p.Printf("  %s "+doubt+".\n", p.Alarm("Forked:"), describeRanges(f.HashSlots))
 		for _, c := range f.Copies {
 			p.Printf("    %s is %s", c.Name(), describeCopy(c))
 			if c.Contents != nil {

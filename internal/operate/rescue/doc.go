@@ -5,6 +5,7 @@
 //	finding.go       what is observed of one group, and whether that allows a recovery
 //	plan.go, dead.go what a recovery keeps and loses, and what it takes on the operator's word
 //	redo.go          how it keeps sessions that only an earlier owner has, with oldcopies.go and salvage.go
+//	audit.go         which copies of hash slots it gives up
 //	recover.go       its steps
 //	restoreplan.go   a restore's name, and how the groups' own state shows where to resume it
 //	restore.go       its steps

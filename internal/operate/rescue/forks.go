@@ -55,7 +55,6 @@ func (p *Plan) CheckChosen() error {
 
 // markUnproved finds the copies whose last era may be a trial's. An era was the fleet's if a record names it, or if it
 // led to a log that serves or that ends in such an era. Whatever else a copy shows, a trial could have made too.
-// To confirm a plan without files is to choose the logs from which it recovers its own groups, so those need no proof.
 func (p *Plan) markUnproved() {
 	if len(p.known) == 0 {
 		return
@@ -81,9 +80,15 @@ func (p *Plan) markUnproved() {
 	}
 	for _, c := range p.known {
 		serves := c.Saved == "" && c.Survey == nil
-		isConfirmed := len(p.Saved) == 0 && p.partOf(c.Group) != nil
-		c.Unproved = !serves && !isConfirmed && !proved.HasLastEraOf(c.Descent.Log)
+		c.Unproved = !serves && !proved.HasLastEraOf(c.Descent.Log)
 	}
+}
+
+// needsName reports whether the operator must vouch for a copy that has no rival.
+// To confirm a plan without files is to choose the logs from which it recovers its own groups.
+func (p *Plan) needsName(c *Copy) bool {
+	isConfirmed := len(p.Saved) == 0 && p.partOf(c.Group) != nil
+	return c.Unproved && !isConfirmed
 }
 
 // isNamed reports whether the operator has chosen a copy, if only for its forks.
@@ -104,9 +109,15 @@ func (c *Copy) equals(other *Copy, hashSlot int) bool {
 // contains reports whether a copy has every write to a hash slot that another has.
 func (c *Copy) contains(other *Copy, hashSlot int) bool {
 	order := cmp.Compare(c.rank(hashSlot), other.rank(hashSlot))
-	// The logs that are in service are those that the groups go on from, and there a hash slot only moves forward.
+	switch {
+	case c == other, order >= 0 && c.Descent.Contains(hashSlot, other.Descent.Log):
+		return true
+	case c.rank(hashSlot) == other.rank(hashSlot)+1 && c.Descent.CameFrom(hashSlot, other.Descent.Log):
+		return true
+	}
+	// Among the logs that are in service, a later owner has passed a parcel by, and a group that has lost nothing is the fleet's own.
 	inService := c.Saved == "" && other.Saved == ""
-	return c == other || order > 0 && inService || order >= 0 && c.Descent.Contains(hashSlot, other.Descent.Log)
+	return order > 0 && inService && (c.isVouchedFor || keyspace.Contains(other.frozen, hashSlot))
 }
 
 // rivals returns the copies of a hash slot that no better one stands for. Several of them may be equal.
@@ -129,12 +140,9 @@ func (p *Plan) judgeCopies(g *GroupPlan) {
 		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
 			all := slices.DeleteFunc(slices.Clone(p.known), func(c *Copy) bool { return !c.has(hashSlot, r.Epoch) })
 			best := rivals(all, hashSlot)
-			for _, c := range all {
-				c.outdone = c.outdone || !slices.Contains(best, c)
-			}
 			distinct := withoutEquals(best, hashSlot)
 			winner := p.chosenOf(all, best)
-			if winner == nil && (len(distinct) > 1 || len(distinct) == 1 && distinct[0].Unproved) {
+			if winner == nil && (len(distinct) > 1 || len(distinct) == 1 && p.needsName(distinct[0])) {
 				forkOf[hashSlot] = g.forkOf(distinct)
 				continue
 			}
@@ -147,7 +155,19 @@ func (p *Plan) judgeCopies(g *GroupPlan) {
 	}
 	for _, f := range g.Forks {
 		f.HashSlots = keyspace.Select(g.lacks(), func(hashSlot int) bool { return forkOf[hashSlot] == f })
+		for _, c := range f.Copies {
+			c.outdone = p.isOutdone(c)
+		}
 	}
+}
+
+// isOutdone reports whether another copy goes beyond one for any of its hash slots. The operator gives the same names to later plans, so all count.
+func (p *Plan) isOutdone(c *Copy) bool {
+	return slices.ContainsFunc(p.known, func(other *Copy) bool {
+		return other != c && len(keyspace.Select(c.HashSlots, func(hashSlot int) bool {
+			return keyspace.Contains(other.HashSlots, hashSlot) && other.standsFor(c, hashSlot) && !c.contains(other, hashSlot)
+		})) > 0
+	})
 }
 
 func withoutEquals(copies []*Copy, hashSlot int) (distinct []*Copy) {
@@ -189,11 +209,4 @@ func (p *Plan) Forks() (forks []*Fork) {
 		forks = append(forks, g.Forks...)
 	}
 	return forks
-}
-
-// Unused returns the files that may have writes of a group's own log which its disks lack. Only empty disks take such a copy.
-func (p *Plan) Unused(g *GroupPlan) []Copy {
-	return slices.DeleteFunc(slices.Clone(p.Saved), func(c Copy) bool {
-		return !g.Lossy || g.last().Index == 0 || c.Group != g.Group.Number || g.Survey.Lineage.Continues(c.Descent.Log)
-	})
 }

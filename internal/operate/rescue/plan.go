@@ -45,6 +45,8 @@ type Plan struct {
 	Groups []*GroupPlan
 	// Stages are the feasible parts. Each stage begins once the one before is done.
 	Stages [][]*GroupPlan
+	// Unused are the files with a later copy of hash slots than the groups that serve those can be shown to have. No plan changes such a group.
+	Unused []Unkept
 	Evidence
 
 	operator Operator
@@ -83,8 +85,10 @@ type GroupPlan struct {
 	Pledged bool
 	// Salvaged are the copies that the command brings it. It and the next two are described in salvage.go.
 	Salvaged []Salvage
-	// Forgone are the groups whose disks may have later copies of hash slots that it lacks. NeededBy are those that may lack what it deletes.
+	// Forgone are the groups whose unread disks may have later copies of hash slots that it lacks. NeededBy are those that may lack what it deletes.
 	Forgone, NeededBy []int
+	// GivenUp are the known copies that may have writes which it would lose. See audit.go.
+	GivenUp []Unkept
 	// Forks are the copies between which the operator has yet to choose. While it has any, the rest means nothing.
 	Forks []*Fork
 	// AwaitsBuild means that it could take some copy, but for a process of an earlier release.
@@ -119,6 +123,7 @@ func NewPlan(op Operator, e Evidence, forget bool) *Plan {
 		g.Obstacle = cmp.Or(p.checkPledges(g), p.checkClocks(g))
 	}
 	p.redoMoves()
+	p.audit()
 	for _, g := range p.Feasible() {
 		if e.Unrivalled && g.Survey.Attested && g.KeepsItsLog() {
 			g.Lossy, g.Attested = false, true
@@ -134,7 +139,7 @@ func (g *GroupPlan) KeepsItsLog() bool {
 	if g.Ownership == nil || g.Survey.Records.UnfitEra != 0 || len(g.MustBeDead) > 0 || g.Survey.Refused {
 		return false
 	}
-	return len(g.Missing)+len(g.Deleted)+len(g.Carried)+len(g.Salvaged)+len(g.Forks) == 0 && !g.AwaitsParcel()
+	return len(g.Missing)+len(g.Deleted)+len(g.Carried)+len(g.Salvaged)+len(g.GivenUp)+len(g.Forks) == 0 && !g.AwaitsParcel()
 }
 
 // judgeRecords decides whether a witness keeps its records, keeps them in doubt, or deletes them.

@@ -38,6 +38,10 @@ type Copy struct {
 	// Unproved means that nothing shows its last era to have been the fleet's, and not a trial's. A plan sets it.
 	Unproved bool
 
+	// isVouchedFor means that it is the parcels of a group that has lost nothing, whose log the plan has not read.
+	isVouchedFor bool
+	frozen       []keyspace.Range // those of HashSlots that are known to take no more writes
+
 	epochs    keyspace.Map
 	wins      map[int]bool // the hash slots that should have this copy, or an equal one
 	overruled map[int]bool // those for which the operator has named another
@@ -88,16 +92,20 @@ func (p *Plan) listCopies() (all []*Copy) {
 	}
 	for _, f := range slices.Concat(p.Found, p.Others) {
 		if f.hasEntries() {
-			claims := f.Log.Ownership(c.FirstGroups).Claims()
+			o := f.Log.Ownership(c.FirstGroups)
 			descent := keyspace.Descent{Log: f.Survey.Lineage, Arrivals: f.Arrivals}
-			add(Copy{Group: f.Group.Number, HashSlots: claims, Last: f.last(), Descent: descent, Contents: f.Log, Survey: f.Survey})
+			add(Copy{
+				Group: f.Group.Number, HashSlots: o.Claims(), Last: f.last(), Descent: descent, Contents: f.Log, Survey: f.Survey,
+				frozen: keyspace.Select(o.Claims(), o.IsFrozen),
+			})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b *Copy) int { return b.Last.Compare(a.Last) })
 	for _, g := range slices.Backward(p.Fleet) { // a group that has lost nothing has the parcels that its records show
 		f := p.findingOf(g.Number)
 		if o := c.Of(g.Number); o != nil && len(o.Frozen) > 0 && (g.Health.Serving() || f.isSound()) {
-			parcels := Copy{Group: g.Number, HashSlots: keyspace.Select(o.Claims(), o.IsFrozen)}
+			frozen := keyspace.Select(o.Claims(), o.IsFrozen)
+			parcels := Copy{Group: g.Number, HashSlots: frozen, frozen: frozen, isVouchedFor: true}
 			parcels.Descent.Log = servingLog(g)
 			if !g.Health.Serving() {
 				parcels.Survey, parcels.Descent.Log = f.Survey, f.Survey.Lineage
@@ -128,12 +136,13 @@ func justRecovered(g *admin.Group) uint64 {
 	return 0
 }
 
-// has reports whether a copy has a hash slot, and not from after some epoch.
+// has reports whether a copy can fill a hash slot at some epoch. A log with a later epoch belongs to the hash slot's next owner.
+// A file can fill it at any, since the moves that the file shows may have been lost with the records.
 func (c *Copy) has(hashSlot int, epoch uint32) bool {
-	return keyspace.Contains(c.HashSlots, hashSlot) && c.epochs.Epoch(hashSlot) <= epoch
+	return keyspace.Contains(c.HashSlots, hashSlot) && (c.Saved != "" || c.epochs.Epoch(hashSlot) <= epoch)
 }
 
-// latest returns the best copy of a hash slot that is not from after some epoch, or nil. If no winner is among them, it goes by their epochs.
+// latest returns the best copy that can fill a hash slot at some epoch, or nil. If no winner is among them, it goes by their epochs.
 func latest(copies []*Copy, hashSlot int, epoch uint32) (best *Copy) {
 	for _, c := range copies {
 		if !c.has(hashSlot, epoch) {
@@ -246,7 +255,7 @@ func (p *Plan) canSalvage(g *GroupPlan, c *Copy) bool {
 	return p.canVerify(session.SalvageLevel, groups...)
 }
 
-// mayHaveLater returns the groups whose disks may have a later copy of some hash slots than any that a group can use.
+// mayHaveLater returns the groups whose unread disks may have a later copy of some hash slots than any that a group can use.
 func (p *Plan) mayHaveLater(g *GroupPlan, lacking []keyspace.Range, usable []*Copy) []int {
 	unread := slices.DeleteFunc(slices.Clone(p.Census.Groups), func(other *owners.Group) bool {
 		return other.Number == g.Group.Number || !p.mayHideCopies(other)
@@ -254,11 +263,7 @@ func (p *Plan) mayHaveLater(g *GroupPlan, lacking []keyspace.Range, usable []*Co
 	found := map[int]bool{}
 	for _, r := range lacking {
 		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
-			taken, c := latest(usable, hashSlot, r.Epoch), latest(p.known, hashSlot, r.Epoch)
-			has := taken.rank(hashSlot)
-			if c != nil && (taken == nil || taken.overruled[hashSlot] || !taken.contains(c, hashSlot)) && (c.Contents == nil || c.Contents.Sessions[hashSlot] > 0) {
-				found[c.Group] = true
-			}
+			has := latest(usable, hashSlot, r.Epoch).rank(hashSlot)
 			for _, other := range unread {
 				// A record knows the epoch at which a hash slot left its group, and none of one that was never there.
 				if has < r.Epoch && (other.Ownership == nil || other.Ownership.Map.Epoch(hashSlot) > has) {
@@ -315,13 +320,16 @@ func (p *Plan) neededBy(g *GroupPlan) (groups []int) {
 
 // GivesUpCopies reports whether the plan may lose sessions that some disk still has. Only the operator may accept that.
 func (p *Plan) GivesUpCopies() bool {
-	return slices.ContainsFunc(p.Feasible(), func(g *GroupPlan) bool { return len(g.Forgone)+len(g.NeededBy) > 0 })
+	return slices.ContainsFunc(p.Feasible(), func(g *GroupPlan) bool { return len(g.GivenUp)+len(g.Forgone)+len(g.NeededBy) > 0 })
 }
 
 // salvages describes what a group takes, for the plan's ID.
 func (g *GroupPlan) salvages() (confirmed []any) {
 	for _, s := range g.Salvaged {
 		confirmed = append(confirmed, s.From.Group, cmp.Or(s.From.Saved, "its log"), s.From.Last, s.HashSlots)
+	}
+	for _, u := range g.GivenUp {
+		confirmed = append(confirmed, u.From.Name(), u.HashSlots)
 	}
 	return append(confirmed, g.Forgone, g.NeededBy, len(g.Forks))
 }

@@ -46,3 +46,8 @@ func (d Descent) Contains(hashSlot int, log Lineage) bool {
 	return d.Log.Continues(log) ||
 		slices.ContainsFunc(d.Arrivals, func(a Arrival) bool { return Contains(a.HashSlots, hashSlot) && a.Before.Continues(log) })
 }
+
+// CameFrom reports whether a hash slot's last move was provably out of another log. Whatever that log keeps from before the move is frozen.
+func (d Descent) CameFrom(hashSlot int, log Lineage) bool {
+	return slices.ContainsFunc(d.Arrivals, func(a Arrival) bool { return Contains(a.HashSlots, hashSlot) && log.Continues(a.Before) })
+}
