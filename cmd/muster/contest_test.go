@@ -304,7 +304,7 @@ func TestTwoRepairsInStepThatAreGivenOppositeLosersLeaveEachAliasOnOneSession(t 
 		repair := &aliases.Repair{
 			Client: rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1], RepairsAliases: true}),
 			Map:    now.Map, Suspect: now.Map.Ranges(), TokensAreVoid: true, Take: f.takingFrom(loser, offer)[1:2],
-			Heirs: func(context.Context, []keyspace.Range) ([]adminapi.Heir, error) { return nil, nil },
+			EachHeir: func(context.Context, []keyspace.Range, func(adminapi.Heir)) error { return nil },
 			Doubts: func(context.Context) (aliases.Doubts, error) {
 				isReady()
 				ready.Wait()
@@ -338,7 +338,7 @@ func TestARepairVoidsOldTokensThoughNoSessionCarriesAnAlias(t *testing.T) {
 	token := strings.Fields(write("ALIAS.RESERVE address ue"))[1]
 	repair := &aliases.Repair{
 		Client: c, Map: keyspace.Even(1), Suspect: keyspace.Even(1).Ranges(), Progress: func() {},
-		Heirs: func(context.Context, []keyspace.Range) ([]adminapi.Heir, error) { return nil, nil },
+		EachHeir: func(context.Context, []keyspace.Range, func(adminapi.Heir)) error { return nil },
 	}
 	_, err := repair.Run(t.Context())
 	must(t, err)

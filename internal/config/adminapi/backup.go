@@ -21,7 +21,7 @@ const (
 	// The query's "challenge" must be the voter's current one, which changes with each
 	// backup, so that a signed call cannot be replayed. If it is not, the answer is 409
 	// with the current one in ChallengeHeader. The answer is 503 if the voter cannot now.
-	// If the query has "replies", the group adds its remembered replies.
+	// If the query has "replies", the group adds its remembered replies. If it has "descent", a long one goes in the body.
 	BackupPath      = "/v1/backup"
 	CutHeader       = "Muster-Cut"
 	ChallengeHeader = "Muster-Challenge"
@@ -56,6 +56,8 @@ type Cut struct {
 	Last storage.EntryID `json:"last,omitzero"`
 	// Descent is which writes a copy includes.
 	Descent keyspace.Descent `json:"descent,omitzero"`
+	// DescentBytes, if set, is the length of the Descent in JSON, which the body then has before its pieces.
+	DescentBytes int64 `json:"descent_bytes,omitzero"`
 }
 
 const (

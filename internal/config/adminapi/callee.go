@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/password"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/bounded"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -69,7 +69,7 @@ type seats struct {
 
 func readSeats(response *http.Response) (s seats, err error) {
 	defer response.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(response.Body, longestStatus))
+	text, err := bounded.ReadAtMost(response.Body, longestStatus)
 	if err == nil && response.StatusCode != http.StatusOK {
 		return s, fmt.Errorf("it answers %s: %.200s", response.Status, text)
 	}
@@ -116,7 +116,7 @@ func (c *Caller) checkSeat(ctx context.Context, conn *tls.Conn, addr string, nam
 	if err := request.Write(conn); err != nil {
 		return err
 	}
-	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, longestStatus)), request)
+	response, err := http.ReadResponse(bufio.NewReader(bounded.NewReader(conn, longestStatus)), request)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,9 @@ const RecordsPath = "/v1/records"
 // Records has, by data group, the encoded reply to a read of its records. The entries of their tails are blank.
 type Records map[int][]byte
 
+// LongestReply allows for each of a witness's groups to have several records in which every hash slot is a range of its own.
+func (Records) LongestReply() int64 { return 128 << 20 }
+
 // EncodeRecords is the inverse of [Records.Decode].
 func EncodeRecords(all map[int]*witness.Reply) Records {
 	encoded := Records{}

@@ -24,6 +24,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/bounded"
 )
 
 const (
@@ -121,7 +122,7 @@ func (b *Bundle) File(name string) []byte { return b.body.Files[name] }
 
 // Parse reads a bundle, and checks its signatures and hashes.
 func Parse(r io.Reader) (*Bundle, error) {
-	decoder := json.NewDecoder(io.LimitReader(r, MaxSize))
+	decoder := json.NewDecoder(bounded.NewReader(r, MaxSize))
 	b, err := parseHead(decoder)
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/owners"
+	"example.com/muster/internal/store/bounded"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
@@ -26,18 +28,20 @@ func (c *Client) Census(ctx context.Context) *owners.Census {
 // CensusAt is Census for a caller that has just looked at the witnesses.
 func (c *Client) CensusAt(ctx context.Context, witnesses []*Group) *owners.Census {
 	tables := make([]owners.Table, len(c.Config.WitnessVoters))
-	_ = ForEach(witnesses, func(g *Group) error {
+	unread := ForEach(witnesses, func(g *Group) (err error) {
 		w, _ := witness.Of(g.Number)
-		tables[w] = c.readTable(ctx, g)
-		if tables[w] == nil && g.Leader() != nil { // which may have just lost its place
-			tables[w] = c.readTable(ctx, c.Look(ctx, g.Number)[0])
+		tables[w], err = c.readTable(ctx, g)
+		if tables[w] == nil && err == nil && g.Leader() != nil { // which may have just lost its place
+			tables[w], err = c.readTable(ctx, c.Look(ctx, g.Number)[0])
 		}
-		return nil
+		return err
 	})
 	for len(tables) > c.Config.WitnessesInUse() && tables[len(tables)-1] == nil { // it has never had a group
 		tables = tables[:len(tables)-1]
 	}
-	return owners.Take(c.Config.Name, cmp.Or(c.Config.FirstGroups, c.Config.Groups), c.Config.Groups, tables)
+	census := owners.Take(c.Config.Name, cmp.Or(c.Config.FirstGroups, c.Config.Groups), c.Config.Groups, tables)
+	census.Unread = unread
+	return census
 }
 
 // censusOfLeaders takes each group's own word, so that a fleet can be backed up before it is given witnesses.
@@ -68,21 +72,26 @@ func (c *Client) Reports(ctx context.Context, groups []*Group) map[int]*keyspace
 	return reports
 }
 
-// readTable returns nil if the witness is silent.
-func (c *Client) readTable(ctx context.Context, g *Group) owners.Table {
+// readTable returns nil if the witness is silent, and an error too if it is not, but its answer is too long.
+func (c *Client) readTable(ctx context.Context, g *Group) (owners.Table, error) {
 	if g.Leader() == nil {
-		return nil
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, LookTime(ctx))
 	defer cancel()
 	var records adminapi.Records
 	addr := g.Leader().Addr
 	response, err := c.Caller.DoAt(ctx, adminapi.Callee{Group: g.Number, Seated: true}, http.MethodGet, addr, adminapi.RecordsPath, nil)
-	if err != nil || ReadReply(addr, response, &records) != nil {
-		return nil
+	if err == nil {
+		err = ReadReply(addr, response, &records)
+	}
+	if errors.Is(err, bounded.ErrTooLong) {
+		return nil, fmt.Errorf("the records of %s: %w", witness.GroupName(g.Number), err)
+	} else if err != nil {
+		return nil, nil
 	}
 	table, _ := records.Decode()
-	return table
+	return table, nil
 }
 
 // AskWitness gives witness w a Read, or signs and gives it any other request. An error means that it may be repeated.

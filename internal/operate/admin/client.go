@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,10 +13,17 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/resolver"
+	"example.com/muster/internal/store/bounded"
 )
 
-// longestReply bounds what is read from a voter.
+// longestReply bounds what is read from a voter. A reply that can grow past that must be a [LongReply] or a [Stream].
 const longestReply = 4 << 20
+
+// A LongReply has a bound of its own.
+type LongReply interface{ LongestReply() int64 }
+
+// A Stream takes a reply of any length, as that arrives.
+type Stream func(io.Reader) error
 
 // Client speaks to the voters of one fleet. It is safe for concurrent use.
 type Client struct {
@@ -58,9 +66,21 @@ func (c *Client) Call(ctx context.Context, method, addr, path string, body []byt
 // ReadReply decodes a reply into out, if any, and closes it. A voter sends bytes as they are, and all else as JSON.
 func ReadReply(addr string, response *http.Response, out any) error {
 	defer response.Body.Close()
-	reply, err := io.ReadAll(io.LimitReader(response.Body, longestReply))
+	if read, isStream := out.(Stream); isStream && response.StatusCode/100 == 2 {
+		if err := read(response.Body); err != nil {
+			return fmt.Errorf("reading the answer of %s: %w", addr, err)
+		}
+		return nil
+	}
+	limit := int64(longestReply)
+	if long, ok := out.(LongReply); ok {
+		limit = long.LongestReply()
+	}
+	reply, err := bounded.ReadAtMost(response.Body, limit)
 	raw, wantsRaw := out.(*[]byte)
 	switch {
+	case errors.Is(err, bounded.ErrTooLong):
+		return fmt.Errorf("%s gives an answer that this command cannot read: %w", addr, err)
 	case err != nil:
 		return &UnreachableError{Addr: addr, Err: err}
 	case response.StatusCode/100 != 2:

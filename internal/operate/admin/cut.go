@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -11,6 +12,8 @@ import (
 	"net/url"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/store/bounded"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Cut has a voter take an export, and returns its pieces, which the caller must close. The first call only fetches the challenge that the second signs.
@@ -23,7 +26,7 @@ func (c *Client) Cut(ctx context.Context, group int, addr, path string, body []b
 	if response.StatusCode != http.StatusConflict {
 		return cut, nil, cmp.Or(err, errors.New("it gave no challenge"))
 	}
-	query := url.Values{"challenge": {response.Header.Get(adminapi.ChallengeHeader)}, "replies": {"1"}}
+	query := url.Values{"challenge": {response.Header.Get(adminapi.ChallengeHeader)}, "replies": {"1"}, "descent": {"1"}}
 	response, err = c.Post(ctx, group, addr, path+"?"+query.Encode(), body)
 	switch {
 	case err != nil:
@@ -34,5 +37,22 @@ func (c *Client) Cut(ctx context.Context, group int, addr, path string, body []b
 		response.Body.Close()
 		return cut, nil, fmt.Errorf("%s does not answer like a voter of this version", addr)
 	}
+	if err := readDescent(&cut, response.Body); err != nil {
+		response.Body.Close()
+		return cut, nil, fmt.Errorf("reading from %s which writes its copy includes: %w", addr, err)
+	}
 	return cut, response.Body, nil
+}
+
+func readDescent(cut *adminapi.Cut, body io.Reader) error {
+	if cut.DescentBytes <= 0 {
+		return nil
+	} else if cut.DescentBytes > keyspace.MaxDescentBytes {
+		return fmt.Errorf("%w: it has %d bytes", bounded.ErrTooLong, cut.DescentBytes)
+	}
+	var text bytes.Buffer
+	if _, err := io.CopyN(&text, body, cut.DescentBytes); err != nil {
+		return err
+	}
+	return json.Unmarshal(text.Bytes(), &cut.Descent)
 }

@@ -36,8 +36,8 @@ type Repair struct {
 	Suspect []keyspace.Range
 	// TokensAreVoid means that the caller has already done what voidTokens does.
 	TokensAreVoid bool
-	// Heirs returns the inherited aliases that have to do with some hash slots, each group's as of one instant.
-	Heirs func(context.Context, []keyspace.Range) ([]adminapi.Heir, error)
+	// EachHeir visits the inherited aliases that have to do with some hash slots, each group's as of one instant. Visits may be concurrent.
+	EachHeir func(ctx context.Context, hashSlots []keyspace.Range, visit func(adminapi.Heir)) error
 	// Doubts asks the fleet what may have gone back, as of now.
 	Doubts func(context.Context) (Doubts, error)
 	// Take has the operator's choices, from [Contest.Code]. They count only where the fleet cannot tell.
@@ -159,12 +159,10 @@ func (r *Repair) reserveAll(ctx context.Context) error {
 		}
 	})
 	// An alias that is passed on during a listing may go to a session that the listing has left behind.
-	var heirs []adminapi.Heir
 	if err == nil {
-		heirs, err = r.Heirs(ctx, r.Suspect)
-	}
-	for _, h := range heirs {
-		steps.Go(func() error { return r.reserve(ctx, string(h.Alias), string(h.Key)) })
+		err = r.EachHeir(ctx, r.Suspect, func(h adminapi.Heir) {
+			steps.Go(func() error { return r.reserve(ctx, string(h.Alias), string(h.Key)) })
+		})
 	}
 	return cmp.Or(steps.Wait(), err)
 }

@@ -216,9 +216,9 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 		return err
 	}
 	part.MayHideReturn = unseen || b.doubted[group]
-	counted := 0
+	counted, hasStored := 0, false
 	err = b.writer.Add(part, number, watch, func(sessions, bytes int) error {
-		counted += sessions
+		counted, hasStored = counted+sessions, true
 		b.meter.Advance(sessions)
 		return b.limiter.WaitN(ctx, bytes)
 	})
@@ -227,7 +227,11 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 	}
 	b.meter.Advance(-counted)
 	if _, theirs := errors.AsType[backup.SourceError](err); theirs || ctx.Err() != nil {
-		return fmt.Errorf("reading from %s: %w", addr, err)
+		err = fmt.Errorf("reading from %s: %w", addr, err)
+		if hasStored {
+			return admin.ProgressError{Err: err}
+		}
+		return err
 	}
 	return admin.Permanent(err)
 }

@@ -22,6 +22,8 @@ type Census struct {
 	FirstGroups, InService int
 	// Heard and Silent are the witnesses that did and did not answer.
 	Heard, Silent []int
+	// Unread, if set, is why some of the Silent could not be read, though they answered.
+	Unread error
 	// Groups has those in service, and all others up to the last that has a record.
 	Groups []*Group
 
@@ -292,6 +294,8 @@ func (c *Census) countClaims() {
 // Check returns an error unless each hash slot has exactly one owner. Take another census before believing that.
 func (c *Census) Check() error {
 	switch {
+	case c.Unread != nil:
+		return c.Unread
 	case len(c.Disputed) > 0:
 		r := c.Disputed[0]
 		return fmt.Errorf("the witnesses' records disagree on who owns %d hash slots, such as %d-%d, which last moved to group %d",

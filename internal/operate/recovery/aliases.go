@@ -22,14 +22,19 @@ import (
 
 // postToLeader makes a signed call that is safe to repeat. It waits out an election.
 func postToLeader(ctx context.Context, c *admin.Client, g *admin.Group, path string, body, out any) error {
-	for wait := admin.NewWait(2 * admin.CheckPatience); ; g = c.Look(ctx, g.Number)[0] {
+	return callLeader(ctx, c, g, func(addr string) error { return c.PostOrder(ctx, admin.AskTimeout, g.Number, addr, path, body, out) })
+}
+
+// callLeader repeats a call for as long as an election may take, from its first failure.
+func callLeader(ctx context.Context, c *admin.Client, g *admin.Group, call func(addr string) error) error {
+	for wait := sync.OnceValue(func() *admin.Wait { return admin.NewWait(2 * admin.CheckPatience) }); ; g = c.Look(ctx, g.Number)[0] {
 		err := errors.New("it has no leader")
 		if leader := g.Leader(); leader != nil {
-			err = c.PostOrder(ctx, admin.AskTimeout, g.Number, leader.Addr, path, body, out)
+			err = call(leader.Addr)
 		}
 		if err == nil {
 			return nil
-		} else if admin.Forbidden(err) || !wait.Again(ctx, err) {
+		} else if admin.Forbidden(err) || !wait().Again(ctx, err) {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
 	}
@@ -288,20 +293,6 @@ func (a *AliasRepair) RevokeTokens(ctx context.Context, suspect []keyspace.Range
 		}
 		return postToLeader(ctx, a.client, g, adminapi.FloorsPath, floors, nil)
 	})
-}
-
-// Heirs returns the inherited aliases that have to do with some hash slots. Each group's are as of one instant.
-func (a *AliasRepair) Heirs(ctx context.Context, hashSlots []keyspace.Range) (all []adminapi.Heir, _ error) {
-	var mu sync.Mutex
-	err := admin.ForEach(a.groups, func(g *admin.Group) error {
-		var heirs []adminapi.Heir
-		err := postToLeader(ctx, a.client, g, adminapi.HeirsPath, hashSlots, &heirs)
-		mu.Lock()
-		defer mu.Unlock()
-		all = append(all, heirs...)
-		return err
-	})
-	return all, err
 }
 
 // Reopen tells every group that the recoveries which were known at the start are repaired, and the closed groups last.

@@ -60,6 +60,9 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 	if slices.ContainsFunc(e.Found, func(f rescue.Finding) bool { return f.NeedsLog() }) {
 		groups, witnesses := admin.SplitWitnesses(c.Look(ctx, slices.Concat(c.EveryGroup(), c.Config.WitnessGroups())...))
 		e.Fleet, e.Witnesses, e.Census = groups, witnesses, c.CensusAt(ctx, witnesses)
+		if e.Census.Unread != nil {
+			return nil, e.Census.Unread
+		}
 		lacksRecord := func(group int) bool { return !witness.Is(group) && !e.Census.Groups[group].Set.Whole() }
 		var givers []int
 		for _, f := range e.Found {

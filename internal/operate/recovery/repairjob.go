@@ -124,7 +124,7 @@ func (j RepairJob) repairUnderLock(ctx context.Context, progress func()) (failur
 		return err
 	}
 	defer fleetClient.Close()
-	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: j.suspect(now), Heirs: now.Heirs, Take: j.Take, Progress: progress}
+	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: j.suspect(now), EachHeir: now.EachHeir, Take: j.Take, Progress: progress}
 	repair.Doubts = func(ctx context.Context) (aliases.Doubts, error) {
 		return BeginAliasRepair(ctx, admin.NewClient(j.Config))
 	}

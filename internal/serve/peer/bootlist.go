@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"syscall"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/bounded"
 )
 
 // maxBootList bounds the boot keys that a [BootList] remembers.
@@ -45,8 +45,8 @@ func OpenBootList(path, place string) (*BootList, error) {
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("locking %s: %w", path, err), file.Close())
 	}
-	ended, err := io.ReadAll(io.LimitReader(file, maxBootList*sha256.Size))
-	if err != nil {
+	ended, err := bounded.ReadAtMost(file, maxBootList*sha256.Size)
+	if err != nil && !errors.Is(err, bounded.ErrTooLong) { // to forget a process only makes its successor wait
 		return nil, errors.Join(err, file.Close())
 	}
 	ended = ended[:len(ended)-len(ended)%sha256.Size]

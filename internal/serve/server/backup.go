@@ -108,9 +108,19 @@ func (s *server) sendExport(w http.ResponseWriter, r *http.Request, take func(*a
 	}
 	cut.HasReplies = export.HasReplies
 	s.log.Info("sending a backup", "to", r.RemoteAddr, "sessions", cut.Sessions)
+	var descent []byte
+	if len(cut.Descent.Arrivals) > 0 && r.URL.Query().Has("descent") { // a header has no room for those of a large resize
+		descent = binfmt.JSON(cut.Descent)
+		cut.Descent, cut.DescentBytes = keyspace.Descent{}, int64(len(descent))
+	}
 	w.Header().Set(adminapi.CutHeader, string(binfmt.JSON(cut)))
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := backup.WriteExport(w, export, func() { _ = control.SetWriteDeadline(time.Now().Add(pieceTimeout)) }); err != nil {
+	renew := func() { _ = control.SetWriteDeadline(time.Now().Add(pieceTimeout)) }
+	for part := range slices.Chunk(descent, session.PieceBytes) {
+		renew()
+		_, _ = w.Write(part) // the first piece then fails too
+	}
+	if err := backup.WriteExport(w, export, renew); err != nil {
 		s.log.Warn("a backup was cut short", "to", r.RemoteAddr, "error", err)
 	}
 	return nil

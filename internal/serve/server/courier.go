@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -14,6 +13,7 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/serve/courier"
+	"example.com/muster/internal/store/bounded"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -119,7 +119,7 @@ func (p *parcelSender) post(target int, addr string, body []byte, timeout time.D
 		return nil, "", fmt.Errorf("%s: %w", addr, err)
 	}
 	defer response.Body.Close()
-	reply, err = io.ReadAll(io.LimitReader(response.Body, longestReceipt))
+	reply, err = bounded.ReadAtMost(response.Body, longestReceipt)
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s answers: %s", addr, strings.TrimSpace(string(reply)))
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -19,6 +18,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/bounded"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -43,7 +43,7 @@ func (s *server) askWhereWitnessIs(w int) {
 		}
 		defer response.Body.Close()
 		var addrs []string
-		if json.NewDecoder(io.LimitReader(response.Body, longestSightings)).Decode(&addrs) == nil {
+		if json.NewDecoder(bounded.NewReader(response.Body, longestSightings)).Decode(&addrs) == nil {
 			s.loop.Post(func() { s.witnesses.Suggest(w, addrs) })
 		}
 	}()

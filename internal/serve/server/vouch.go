@@ -7,11 +7,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/store/bounded"
 )
 
 // A group's key is on five disks, so its signature does not show that a voter has sent a batch of a parcel.
@@ -57,7 +57,7 @@ func (s *server) askSender(ctx context.Context, source int, addr, digest string)
 		return err
 	}
 	defer response.Body.Close()
-	reply, err := io.ReadAll(io.LimitReader(response.Body, longestReceipt))
+	reply, err := bounded.ReadAtMost(response.Body, longestReceipt)
 	var isSending bool
 	switch code := response.StatusCode; {
 	case err != nil:

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/store/bounded"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
@@ -19,6 +20,8 @@ const (
 	format, firstFormat = 2, 1
 	manifestFile        = "manifest.json"
 	sumsFile            = "SHA256SUMS"
+	// longestManifest allows for a salvage that has each hash slot twice.
+	longestManifest = 2*keyspace.MaxDescentBytes + 64<<20
 )
 
 // A Manifest describes a backup. It is never encrypted, and says nothing of any one session.
@@ -34,10 +37,18 @@ type Manifest struct {
 	RecordsDoubt bool `json:"records_doubt,omitzero"`
 	// Parts are in the order in which the groups were cut, except that those which are in doubt come first.
 	// Of two sessions that carry one alias, the one in the later part keeps it.
-	Parts []Part `json:"parts"`
+	Parts Parts `json:"parts"`
 	// Signer is the key of the operator who made the backup. Earlier releases signed none.
 	Signer    ed25519.PublicKey `json:"signer,omitempty"`
 	Signature []byte            `json:"signature,omitempty"`
+}
+
+// Parts has at most one for each group.
+type Parts []Part
+
+// UnmarshalJSON refuses more than a fleet can have, before they have taken memory.
+func (all *Parts) UnmarshalJSON(text []byte) error {
+	return bounded.DecodeList(text, keyspace.HashSlots, all)
 }
 
 // A Part is the file of one group.

@@ -18,6 +18,7 @@ import (
 	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/muster/internal/store/bounded"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/textfile"
 )
@@ -112,8 +113,11 @@ func (b *Backup) readSmall(name string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	const longestManifest = 64 << 20
-	return io.ReadAll(io.LimitReader(file, longestManifest))
+	text, err := bounded.ReadAtMost(file, longestManifest)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s of the backup in %s: %w", name, b.Dir, err)
+	}
+	return text, nil
 }
 
 func (b *Backup) incomplete(name string) error {

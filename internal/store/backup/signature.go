@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -13,6 +14,9 @@ import (
 // with zeros in its own place, and so through the checksums every byte of the backup.
 
 var blankSignature = make([]byte, ed25519.SignatureSize)
+
+// longestIndented is the longest manifest that is laid out for people, which can make it three times as long.
+const longestIndented = 1 << 20
 
 // SignWith has Finish sign the backup.
 func (w *Writer) SignWith(key ed25519.PrivateKey) { w.key = key }
@@ -22,8 +26,14 @@ func (m *Manifest) encode(key ed25519.PrivateKey) ([]byte, error) {
 	if key != nil {
 		m.Signer, m.Signature = key.Public().(ed25519.PublicKey), blankSignature
 	}
-	text, err := json.MarshalIndent(m, "", "  ")
+	text, err := json.Marshal(m)
+	if len(text) <= longestIndented {
+		text, err = json.MarshalIndent(m, "", "  ")
+	}
 	text = append(text, '\n')
+	if len(text) > longestManifest {
+		return nil, fmt.Errorf("the manifest would have %d bytes, and may have %d: save fewer groups at a time", len(text), longestManifest)
+	}
 	if err != nil || key == nil {
 		return text, err
 	}

@@ -1,13 +1,45 @@
 package keyspace
 
-import "slices"
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"example.com/muster/internal/store/bounded"
+)
+
+// MaxDescentBytes bounds a [Descent] in JSON. Each hash slot can have come by itself, with a whole lineage.
+const MaxDescentBytes = (HashSlots + 1) * (MaxSpans + 1) * maxSpanBytes
+
+// maxSpanBytes is more than a span takes in JSON.
+const maxSpanBytes = 220
 
 // A Descent says which writes a copy of some hash slots includes. The zero Descent proves nothing.
 type Descent struct {
 	// Log is the eras of the log that has the copy.
 	Log Lineage `json:"log,omitempty"`
 	// Arrivals are what the hash slots that have moved to its group included when they came.
-	Arrivals []Arrival `json:"arrivals,omitempty"`
+	Arrivals Arrivals `json:"arrivals,omitempty"`
+}
+
+// Arrivals have each hash slot at most once.
+type Arrivals []Arrival
+
+// UnmarshalJSON refuses a list that no store can have, before that has taken memory.
+func (all *Arrivals) UnmarshalJSON(text []byte) error {
+	var lists []struct {
+		HashSlots json.RawMessage `json:"hash_slots"`
+		Before    json.RawMessage `json:"before"`
+	}
+	err := bounded.DecodeList(text, HashSlots, &lists)
+	*all = nil
+	for left := HashSlots; err == nil && len(*all) < len(lists); {
+		var a Arrival
+		next := lists[len(*all)]
+		err = errors.Join(bounded.DecodeList(next.HashSlots, left, &a.HashSlots), bounded.DecodeList(next.Before, MaxSpans, &a.Before))
+		*all, left = append(*all, a), left-len(a.HashSlots)
+	}
+	return err
 }
 
 // An Arrival is some hash slots that came with one lineage.

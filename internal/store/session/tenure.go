@@ -40,13 +40,20 @@ func (s *Store) Tenure(hashSlot int) (t Tenure, served bool) {
 }
 
 // Arrivals returns the lineages with which the hash slots that a group claims came to it.
-func (s *Store) Arrivals(group int) (all []keyspace.Arrival) {
+func (s *Store) Arrivals(group int) (all keyspace.Arrivals) {
+	endingIn := map[keyspace.Span][]int{} // those of one source differ only there
 	for _, r := range s.Claims(group) {
 		for run := range s.moves.tenures.runs(r) {
 			hashSlots := keyspace.Range{First: run.first, Last: run.last}
-			if i := slices.IndexFunc(all, func(a keyspace.Arrival) bool { return slices.Equal(a.Before, run.Before) }); i >= 0 {
-				all[i].HashSlots = append(all[i].HashSlots, hashSlots)
-			} else if len(run.Before) > 0 {
+			if len(run.Before) == 0 {
+				continue
+			}
+			last := run.Before[len(run.Before)-1]
+			alike := endingIn[last]
+			if i := slices.IndexFunc(alike, func(i int) bool { return slices.Equal(all[i].Before, run.Before) }); i >= 0 {
+				all[alike[i]].HashSlots = append(all[alike[i]].HashSlots, hashSlots)
+			} else {
+				endingIn[last] = append(alike, len(all))
 				all = append(all, keyspace.Arrival{HashSlots: []keyspace.Range{hashSlots}, Before: run.Before})
 			}
 		}

@@ -6,12 +6,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
 	"time"
+
+	"example.com/muster/internal/store/bounded"
 )
 
 // A Registration keeps a network function's profile at an NRF.
@@ -115,7 +116,7 @@ func (r *Registration) call(ctx context.Context, method, path, contentType strin
 		return err
 	}
 	defer reply.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(reply.Body, 1<<20))
+	text, err := bounded.ReadAtMost(reply.Body, 1<<20)
 	if reply.StatusCode/100 != 2 {
 		return Problemf(reply.StatusCode, "", "%s %s: %s: %.200s", method, path, reply.Status, text)
 	}
