@@ -38,7 +38,10 @@ func (c *upgradeCmd) finish(ctx context.Context) error {
 		return err
 	case len(groups) == 0:
 		fmt.Println("There is nothing to finish: every group has the newest feature level, and refuses undated IDs.")
-		return nil
+		if c.DryRun {
+			return nil
+		}
+		return recordLevel(ctx, f)
 	case c.DryRun:
 		groups, witnesses := admin.SplitWitnesses(groups)
 		fmt.Printf("The plan for %s: have %s and %d of the witnesses use the newest feature level, and refuse undated IDs.\nNothing has been changed.\n",
@@ -49,5 +52,20 @@ func (c *upgradeCmd) finish(ctx context.Context) error {
 		return fmt.Errorf("%w\nOther groups may have finished: run this again", err)
 	}
 	fmt.Println("The upgrade is finished: every group has the newest feature level, and refuses undated IDs.")
-	return nil
+	return recordLevel(ctx, f)
+}
+
+// recordLevel writes the level that every group has reached into fleet.toml, from which a recovery takes it if the logs are lost.
+func recordLevel(ctx context.Context, f *fleet.Config) error {
+	next := f.AtNewestLevel()
+	if next.Level() == f.Level() {
+		return nil
+	} else if onKubernetes(f) { // the manifests carry the file
+		fmt.Printf("So that a fleet which has lost every disk keeps that level, add `feature_level = %d` to the fleet.toml from which you make the manifests.\n", next.Level())
+		return nil
+	}
+	if err := f.Publish(ctx, "upgrade --finish", next); err != nil {
+		return fmt.Errorf("fleet.toml does not have the new feature level yet: %w\nRun this again", err)
+	}
+	return spread(ctx, f)
 }

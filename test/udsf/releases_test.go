@@ -22,6 +22,7 @@ func TestAGatewayThatWouldShowOtherETagsIsRefused(t *testing.T) {
 func TestAGatewayOfTheLastReleaseWorksBesideThisOne(t *testing.T) {
 	g := calm(t)
 	last := gatewayOf(t, rigtest.LastRelease(t), calmFleet())
+	last.args[1], last.args[2] = "--addr", calmFleet().Config.Voters[0][0] // it cannot read a new fleet's folder
 	last.start()
 	unique := mixed(`{"schemaId":"ue","tags":{"ip":["1"],"supi":["7"]}}`)
 	g.must(201, "PUT meta-schemas/ue", document(uniqueIP))

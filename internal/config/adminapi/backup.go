@@ -50,6 +50,8 @@ type Cut struct {
 	// DatedIDs is set if the group kept a horizon of IDs. Births then covers every dated ID that it had applied.
 	DatedIDs bool          `json:"dated_ids,omitzero"`
 	Births   writeid.Spans `json:"births,omitempty"`
+	// Level is the feature level of its store. Release 7 gives none.
+	Level int `json:"feature_level,omitzero"`
 	// AwaitsRepair is set if the group is closed to aliases.
 	AwaitsRepair bool `json:"awaits_repair,omitzero"`
 	// Last is where the log of a copy ends.

@@ -76,6 +76,8 @@ type Config struct {
 	// FirstGroups is how many the fleet began with, which decides the owners of
 	// hash slots that have never moved. The file has it only once it has been resized.
 	FirstGroups int `toml:"first_groups"`
+	// FeatureLevel is zero in a fleet that release 7 made, until its upgrade is finished. See level.go.
+	FeatureLevel int `toml:"feature_level"`
 	Settings
 	// Voters holds each group's five home addresses, as clients dial them. A
 	// voter may run elsewhere: its group's roster says where. Rows are
@@ -144,7 +146,7 @@ func parseConfig(dir string, text []byte) (*Config, error) {
 	c.Settings.fillDefaults()
 	c.ambiguities, c.AcceptsSharing = ambiguitiesOf(text), c.WitnessHosts != nil && len(c.WitnessHosts) == 0
 	c.resized, c.FirstGroups = c.FirstGroups != 0, cmp.Or(c.FirstGroups, len(c.Voters))
-	if err := c.check(); err != nil {
+	if err := cmp.Or(c.check(), c.checkLevel(text)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil

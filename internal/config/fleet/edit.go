@@ -45,12 +45,13 @@ func (c *Config) hasGroupsOf(text []byte) bool {
 	if toml.Unmarshal(text, &read) != nil {
 		return false
 	}
-	return c.HasHomesOf(&read) && slices.Equal(read.WitnessHosts, c.WitnessHosts) &&
+	return c.HasHomesOf(&read) && read.FeatureLevel == c.FeatureLevel && slices.Equal(read.WitnessHosts, c.WitnessHosts) &&
 		cmp.Or(read.FirstGroups, len(read.Voters)) == c.FirstGroups && maps.EqualFunc(read.Zones, c.Zones, slices.Equal)
 }
 
 var (
 	groupsSetting  = regexp.MustCompile(`^(\s*groups\s*=\s*)\d+`)
+	formatSetting  = regexp.MustCompile(`^\s*format\s*=`)
 	tableHeader    = regexp.MustCompile(`^\s*\[\w[\w.-]*\]`)
 	rowLabel       = regexp.MustCompile(`# group \d+(, retired)?`)
 	rowWithNoComma = regexp.MustCompile(`"\s*\](\s*(#|$))`)
@@ -83,6 +84,9 @@ func (c *Config) edit(text string, next *Config) []byte {
 		return func(code string) bool { return strings.Contains(code, `"`+word+`"`) }
 	}
 
+	if c.FeatureLevel == 0 && next.FeatureLevel != 0 {
+		change(formatSetting.MatchString, func(line string) string { return line + "\n" + strings.TrimSuffix(next.renderLevel(), "\n") })
+	}
 	change(groupsSetting.MatchString, func(line string) string {
 		line = groupsSetting.ReplaceAllString(line, "${1}"+strconv.Itoa(next.Groups))
 		if next.resized && !c.resized {

@@ -82,6 +82,9 @@ func (o Options) Draft(dir string) (*Config, error) {
 		Dir: dir, Format: format, Name: "fleet-" + strings.ToLower(rand.Text()[:nameEntropy]),
 		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters, WitnessVoters: o.WitnessVoters, PodZones: o.PodZones,
 	}
+	if !o.Unenrolled {
+		c = c.AtNewestLevel()
+	}
 	c.choseRollCall = o.RollCall != "" || !c.runsInPods()
 	c.Settings.fillDefaults()
 	if o.NamesHeirs {
@@ -194,7 +197,7 @@ func (c *Config) render() []byte {
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderWitnesses() + c.renderVolume() + c.renderHealAfter() + c.renderEventBuffer() + c.renderTwoSites() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines() + c.renderHeirs())
+	b.WriteString("]\n" + c.renderLevel() + c.renderWitnesses() + c.renderVolume() + c.renderHealAfter() + c.renderEventBuffer() + c.renderTwoSites() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines() + c.renderHeirs())
 	return b.Bytes()
 }
 

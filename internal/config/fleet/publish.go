@@ -81,6 +81,9 @@ func (c *Config) checkEdit(edited *Config) error {
 	if edited.HasWitnesses() != c.HasWitnesses() {
 		return fmt.Errorf("an edit of %s cannot give a fleet witnesses, or take them away: `muster pull` puts the fleet's file back", configFile)
 	}
+	if edited.FeatureLevel != c.FeatureLevel {
+		return fmt.Errorf("only `muster upgrade --finish` changes feature_level in %s: `muster pull` puts the fleet's file back", configFile)
+	}
 	if edited.FormedWitnesses != c.FormedWitnesses {
 		return fmt.Errorf("only `muster resize` changes formed_witnesses in %s: `muster pull` puts the fleet's file back", configFile)
 	}

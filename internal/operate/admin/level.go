@@ -101,24 +101,19 @@ func LowestLevel(groups []*Group) int {
 	return level
 }
 
-// FoundingLevel returns the [orders.Order.Level] for a group. A new fleet begins at the newest level. In any other, the
-// group keeps its level, or rises as far as all the rest have, so that neither a grow nor a recover finishes an upgrade.
-func FoundingLevel(all []*Group, g *Group, fleetIsNew bool) int {
-	level, known := session.NewestLevel, fleetIsNew
-	for _, other := range all {
-		if other.Number != g.Number && other.Roster.Era != 0 {
-			level, known = min(level, other.Roster.Level), true
-		}
+// UsedLevel returns the highest level that one of some groups has logged, or else the floor.
+func UsedLevel(groups ...*Group) int {
+	level := session.FloorLevel
+	for _, g := range groups {
+		level = max(level, g.Roster.Level)
 	}
-	if !known {
-		level = 0
-	}
-	return max(level, g.Roster.Level, session.FloorLevel)
+	return level
 }
 
-// WitnessFoundingLevel is [FoundingLevel] for a witness, which follows the data groups.
-func WitnessFoundingLevel(groups []*Group, w *Group, fleetIsNew bool) int {
-	return max(session.FloorLevel, min(FoundingLevel(groups, w, fleetIsNew), LowestLevel(groups)))
+// FoundingLevel returns the [orders.Order.Level] for a group or a witness: the highest that the fleet's file or any of its logs has.
+// So a founding keeps all that the fleet could do, and closes no way back that is still open.
+func FoundingLevel(written int, all []*Group, g *Group) int {
+	return max(written, UsedLevel(all...), UsedLevel(g))
 }
 
 // CheckNotOutdated returns an error if a slot's process is one beside which this build does not run.

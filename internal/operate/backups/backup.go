@@ -209,7 +209,7 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 		return admin.Permanent(errors.New("its hash slots are moving, or have moved since the backup began: run it again"))
 	}
 	part.Sessions, part.Counter, watch.body = cut.Sessions, backup.Blur(cut.Counter, part.CutAt), pieces
-	part.DatedIDs, part.Births = cut.DatedIDs, cut.Births
+	part.DatedIDs, part.Births, part.Level = cut.DatedIDs, cut.Births, cut.Level
 	part.HasReplies, part.AwaitsRepair = cut.HasReplies, cut.AwaitsRepair
 	unseen, err := b.recoveredUnseen(ctx, group, addr)
 	if err != nil {

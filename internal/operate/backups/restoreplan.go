@@ -59,7 +59,7 @@ func PlanRestore(ctx context.Context, c *admin.Client, b *backup.Backup, patienc
 	}
 	births, datedIDs := split.Births()
 	source := rescue.Backup{ID: split.ID, Counter: counter, Births: births, DatedIDs: datedIDs, ClosedFor: b.ClosedFor(c.Config.IDWindow())}
-	source.Formations = b.Formations
+	source.Formations, source.Level = b.Formations, b.Level()
 	plan, err := rescue.PlanRestore(operator, source, evidence, time.Now())
 	if err != nil {
 		return nil, err

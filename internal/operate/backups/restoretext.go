@@ -96,6 +96,9 @@ func PrintRestorePlan(p admin.Printer, plan *RestorePlan) {
 	if plan.Split.Fleet != plan.Census.Fleet {
 		p.Printf("  The backup is of another fleet, which is not touched.\n")
 	}
+	if plan.EndsRollback() {
+		p.Printf("  %s the backup has feature level %d, so this fleet could no longer be rolled back to the last release.\n", p.Alarm("No way back:"), plan.Split.Level())
+	}
 	if !plan.IsOfThisFormation() {
 		p.Printf("  Nothing shows which consumers its fleet has had since, so from now on every new consumer would begin with a `missed` of 1.\n")
 	}

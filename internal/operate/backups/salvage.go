@@ -51,7 +51,7 @@ func Salvage(ctx context.Context, c *admin.Client, o BackupOptions) (*backup.Bac
 			if err != nil {
 				return err
 			}
-			if err := addCopy(ctx, w, backup.Part{Group: f.Group.Number, HashSlots: cut.HashSlots, Last: cut.Last, Descent: cut.Descent}, pieces); err != nil {
+			if err := addCopy(ctx, w, backup.Part{Group: f.Group.Number, HashSlots: cut.HashSlots, Last: cut.Last, Descent: cut.Descent, Level: cut.Level}, pieces); err != nil {
 				return err
 			}
 		}
@@ -179,7 +179,7 @@ func logsIn(path string) (logs []storedLog, _ error) {
 }
 
 func addLog(ctx context.Context, w *backup.Writer, group int, state *replica.Replica) error {
-	part := backup.Part{Group: group, HashSlots: state.Sessions.Claims(group), Last: state.Applied, Descent: state.Descent(group)}
+	part := backup.Part{Group: group, HashSlots: state.Sessions.Claims(group), Last: state.Applied, Descent: state.Descent(group), Level: state.Sessions.Level()}
 	export := state.Sessions.ExportCopy(part.HashSlots)
 	pieces, sink := io.Pipe()
 	go func() {

@@ -85,6 +85,11 @@ func checkSource(g *admin.Group) error {
 	return nil
 }
 
+// checkLevel returns an error unless a target can rise to its source's feature level, as a parcel has it do.
+func checkLevel(source, target *admin.Group) error {
+	return admin.CheckUpgraded([]*admin.Group{target}, admin.UsedLevel(source))
+}
+
 var ErrNoRoom = errors.New("there is too little room")
 
 // checkTarget returns an error unless all the group's voters serve, and have room for so many more bytes.

@@ -148,7 +148,7 @@ func (t *transfer) nextCount() (count int) {
 func (m *Mover) lookAt(ctx context.Context, t *transfer, known keyspace.Map) error {
 	t.groups = nil
 	groups := m.Look(ctx, t.Source, t.Target)
-	if err := cmp.Or(m.checkLatches(groups), checkSource(groups[0]), checkRecords(groups[0])); err != nil {
+	if err := cmp.Or(m.checkLatches(groups), checkSource(groups[0]), checkRecords(groups[0]), checkLevel(groups[0], groups[1])); err != nil {
 		return err
 	}
 	t.groups, t.lookedAt, t.sent = groups, time.Now(), 0

@@ -113,10 +113,14 @@ func Found(ctx context.Context, c *admin.Client, all []*admin.Group, g *admin.Gr
 	var again *moves.Step
 	if retired {
 		again = &step
+		// The voters would found it at the level that they have, and it could not take the hash slots that it is made for.
+		if err := admin.CheckUpgraded([]*admin.Group{g}, admin.UsedLevel(all...)); err != nil {
+			return err
+		}
 	}
 	return formOne(ctx, c, all, g, again, func(o *orders.Order) {
 		o.Grant, o.RetiredAt = orders.NewGrant(c.Config.Name, c.Config.FirstGroups, g.Number, step.Found, key), &step.RetiredAt
-		o.Lossless, o.Level = true, admin.FoundingLevel(all, g, true)
+		o.Lossless, o.Level = true, admin.FoundingLevel(c.Config.Level(), all, g)
 		o.DatedIDs, o.Horizon = rescue.FleetDatesIDs(all, true), firstHorizon(c, all)
 	})
 }
@@ -205,14 +209,9 @@ func FormNewWitnesses(ctx context.Context, c *admin.Client, witnesses []*admin.G
 	if err != nil {
 		return false, err
 	}
-	formed, err := c.Config.Formed()
-	if err != nil {
-		return false, err
-	}
 	groups := c.LookAtAll(ctx)
-	fleetIsNew := !slices.ContainsFunc(groups, func(g *admin.Group) bool { return formed[g.Number] || g.Era != 0 || g.HasServed() })
 	return false, admin.ForEach(candidates, func(w *admin.Group) error {
-		return forbidden(formOne(ctx, c, slices.Concat(groups, witnesses), w, nil, func(o *orders.Order) { o.Level = admin.WitnessFoundingLevel(groups, w, fleetIsNew) }))
+		return forbidden(formOne(ctx, c, slices.Concat(groups, witnesses), w, nil, func(o *orders.Order) { o.Level = admin.FoundingLevel(c.Config.Level(), groups, w) }))
 	})
 }
 

@@ -38,7 +38,7 @@ type Choices struct {
 // OperatorOf returns what package rescue needs of a client's folder.
 func OperatorOf(c *admin.Client) (rescue.Operator, error) {
 	key, err := c.Config.OperatorKey()
-	return rescue.Operator{Key: key, WitnessesOf: c.Config.WitnessesOf, StoreLimit: c.Config.MaxStoreBytes(), Command: c.Command}, err
+	return rescue.Operator{Key: key, WitnessesOf: c.Config.WitnessesOf, StoreLimit: c.Config.MaxStoreBytes(), Level: c.Config.Level(), Command: c.Command}, err
 }
 
 // NewPlan surveys some groups or witnesses, and plans their recovery. It changes nothing.

@@ -35,7 +35,7 @@ func (files Salvages) copies(ctx context.Context, fleet string) (copies []rescue
 		}
 		for i, part := range b.Parts {
 			copies = append(copies, rescue.Copy{
-				Group: part.Group, HashSlots: part.HashSlots, Last: part.Last, Descent: part.Descent, Contents: tallies[i], Saved: b.ID, Path: b.Dir,
+				Group: part.Group, HashSlots: part.HashSlots, Last: part.Last, Descent: part.Descent, Level: part.NeededLevel(), Contents: tallies[i], Saved: b.ID, Path: b.Dir,
 			})
 		}
 	}

@@ -32,6 +32,8 @@ type Operator struct {
 	WitnessesOf func(group int) []int
 	// StoreLimit is the settings' limit on a group's store, in bytes, or zero for none.
 	StoreLimit int64
+	// Level is the feature level that the settings give the fleet.
+	Level int
 	// Command returns a command line, for a message.
 	Command func(subcommand, format string, args ...any) string
 }

@@ -38,6 +38,10 @@ func (e Evidence) canVerify(level int, groups ...*admin.Group) bool {
 	})
 }
 
+func (e Evidence) foundingLevel(op Operator, g *admin.Group) int {
+	return admin.FoundingLevel(op.Level, slices.Concat(e.Fleet, e.Witnesses), g)
+}
+
 // A Plan is the recovery of one or more groups or witnesses.
 type Plan struct {
 	// ID changes whenever the evidence of any group does, or the set of groups.

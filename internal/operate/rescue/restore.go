@@ -222,7 +222,7 @@ func (r *Restore) order(now time.Time, g *admin.Group, c *owners.Census) Deliver
 	}
 	order.InPlace = p.IsOfThisFormation() && p.canVerify(session.ConsumersLevel, g)
 	order.DatedIDs = FleetDatesIDs(p.Fleet, p.backup.DatedIDs)
-	order.Confirmed, order.Level = p.eraOf(g.Number), admin.FoundingLevel(p.Fleet, g, false)
+	order.Confirmed, order.Level = p.eraOf(g.Number), max(p.foundingLevel(p.operator, g), p.backup.Level)
 	return Delivery{g.Slots[coordinator].Addr, order}
 }
 

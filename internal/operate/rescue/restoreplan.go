@@ -19,6 +19,8 @@ type Backup struct {
 	// Counter is at least every version that its fleet had given out, and Births covers their IDs.
 	Counter uint64
 	Births  writeid.Spans
+	// Level is the feature level that its fleet had.
+	Level int
 	// DatedIDs means that its fleet refused undated IDs.
 	DatedIDs bool
 	// ClosedFor is how long a client may yet repeat a write that it holds without the ID.
@@ -86,6 +88,9 @@ func errUnlisted(group int) error {
 // PlanRestore plans one, or the rest of one that the groups show to be unfinished.
 func PlanRestore(op Operator, b Backup, e Evidence, now time.Time) (_ *RestorePlan, err error) {
 	p := &RestorePlan{Evidence: e, operator: op, backup: b, madeAt: now}
+	if err := admin.CheckUpgraded(e.Fleet, b.Level); err != nil {
+		return nil, fmt.Errorf("the backup is of a fleet that had been upgraded, and %w", err)
+	}
 	p.owners, err = e.Owners()
 	if err != nil {
 		return nil, err
@@ -114,6 +119,11 @@ func PlanRestore(op Operator, b Backup, e Evidence, now time.Time) (_ *RestorePl
 		}
 	}
 	return p, nil
+}
+
+// EndsRollback reports whether the backup raises the fleet to a feature level that it has not used yet.
+func (p *RestorePlan) EndsRollback() bool {
+	return p.backup.Level > max(p.operator.Level, admin.UsedLevel(p.Fleet...))
 }
 
 // unfinished returns the plans for this backup that have left a group closed.

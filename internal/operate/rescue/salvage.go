@@ -28,6 +28,8 @@ type Copy struct {
 	HashSlots []keyspace.Range
 	Last      storage.EntryID
 	Descent   keyspace.Descent
+	// Level is the feature level of the log, or zero if that is not known.
+	Level int
 	// Path is where the file is, for people.
 	Path string
 	// Contents counts their sessions and bytes, unless it is nil.
@@ -82,6 +84,9 @@ func (p *Plan) listCopies() (all []*Copy) {
 		first := keyspace.Even(c.FirstGroups) // see [session.Store.Claims]
 		found.epochs, found.wins = keyspace.Even(1).Replace(found.HashSlots), map[int]bool{}
 		found.overruled = map[int]bool{}
+		if found.Saved == "" && found.Group < len(p.Fleet) {
+			found.Level = p.Fleet[found.Group].Roster.Level
+		}
 		found.HashSlots = keyspace.Select(found.HashSlots, func(hashSlot int) bool {
 			return found.epochs.Epoch(hashSlot) > 0 || first.Owner(hashSlot) == found.Group
 		})
@@ -252,7 +257,7 @@ func (p *Plan) canSalvage(g *GroupPlan, c *Copy) bool {
 	if c.Saved == "" && c.Group < len(p.Fleet) {
 		groups = append(groups, p.Fleet[c.Group])
 	}
-	return p.canVerify(session.SalvageLevel, groups...)
+	return p.canVerify(session.SalvageLevel, groups...) && admin.CheckUpgraded(groups[:1], c.Level) == nil
 }
 
 // mayHaveLater returns the groups whose unread disks may have a later copy of some hash slots than any that a group can use.

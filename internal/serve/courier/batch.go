@@ -18,6 +18,8 @@ type Batch struct {
 	Pieces [][]byte `json:"-"`
 	// Era is the target's, from its last receipt. Builds below feature level 6 give none.
 	Era uint64 `json:"era,omitzero"`
+	// Level is the source's feature level, to which the target rises, so that the hash slots go on taking the same writes. Release 7 gives none.
+	Level int `json:"feature_level,omitzero"`
 }
 
 // A Receipt says how far a move has come in the group that gave it.

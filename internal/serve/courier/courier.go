@@ -62,6 +62,7 @@ type delivery struct {
 	order  *keyspace.Move // the same, or as an operator has signed it since
 	pieces [][]byte       // nil until the shipment has been put together
 	name   []byte
+	level  int // the source's, when the shipment was put together
 	// staged is how many pieces the target last said that it had.
 	staged int
 	// installed is what the target last said, and confirmed is set once the parcel may be dropped.
@@ -140,7 +141,7 @@ func (c *Courier) assemble(d *delivery, store *session.Store) {
 	}
 	var pieces [][]byte
 	var name []byte
-	d.busy = true
+	d.busy, d.level = true, store.Level()
 	c.cfg.Background(
 		func() { pieces, name = shipment.Pieces() },
 		func() { d.pieces, d.name, d.busy = pieces, name, false })
@@ -163,7 +164,7 @@ func (c *Courier) send(d *delivery) {
 		size += len(d.pieces[end])
 	}
 	d.busy = true
-	batch := &Batch{Move: *d.order, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end], Era: d.era}
+	batch := &Batch{Move: *d.order, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end], Era: d.era, Level: d.level}
 	c.cfg.Send(batch, func(r Receipt, err error) {
 		d.current = false
 		if err == nil {

@@ -106,7 +106,7 @@ func (s *server) sendExport(w http.ResponseWriter, r *http.Request, take func(*a
 	if !r.URL.Query().Has("replies") {
 		export.OmitReplies()
 	}
-	cut.HasReplies = export.HasReplies
+	cut.HasReplies, cut.Level = export.HasReplies, export.Level
 	s.log.Info("sending a backup", "to", r.RemoteAddr, "sessions", cut.Sessions)
 	var descent []byte
 	if len(cut.Descent.Arrivals) > 0 && r.URL.Query().Has("descent") { // a header has no room for those of a large resize

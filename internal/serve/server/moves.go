@@ -119,15 +119,16 @@ func (s *server) acceptMove(m *keyspace.Move, group int) error {
 
 // performMoveOp has the group perform an op. If this voter does not lead, it names the leader in a header.
 func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, op *session.Op) (courier.Receipt, error) {
-	return s.performChosenOp(w, r, func() *session.Op { return op })
+	return s.performChosenOp(w, r, 0, func() *session.Op { return op })
 }
 
-// performChosenOp is performMoveOp for an op that is chosen in the voter's turn in which it is submitted.
-func (s *server) performChosenOp(w http.ResponseWriter, r *http.Request, choose func() *session.Op) (courier.Receipt, error) {
+// performChosenOp is performMoveOp for an op that is chosen in the voter's turn in which it is submitted. It raises the group to a feature level.
+func (s *server) performChosenOp(w http.ResponseWriter, r *http.Request, level int, choose func() *session.Op) (courier.Receipt, error) {
 	receipt, err := ask(r.Context(), s, commandTimeout, func(answer func(courier.Receipt, error)) {
 		op := choose()
 		request := courier.Request(op, func(receipt courier.Receipt, refused *voter.Refusal) { answer(receipt.From(s.voter), errorOf(refused)) })
 		request.ForRestore = request.ForRestore || op.Kind == session.RaiseHorizon
+		request.NeedLevel(level)
 		if op.Kind == session.DateIDs { // which finishes an upgrade
 			request.NeedLevel(session.NewestLevel)
 		}
@@ -208,7 +209,7 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := s.checkSender(r, batch.Move.Source, wire); err != nil {
 		return nil, err
 	}
-	receipt, err := s.performChosenOp(w, r, func() *session.Op { return batch.Admit(op, s.voter) })
+	receipt, err := s.performChosenOp(w, r, batch.Level, func() *session.Op { return batch.Admit(op, s.voter) })
 	return receipt.Encode(&batch.Move, s.credentials.GroupKey()), err
 }
 

@@ -10,16 +10,19 @@ import (
 
 	"example.com/muster/internal/store/bounded"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
 )
 
 const (
-	// format is the newest of a backup. It added remembered replies, and a backup without any has firstFormat.
-	format, firstFormat = 2, 1
-	manifestFile        = "manifest.json"
-	sumsFile            = "SHA256SUMS"
+	// A backup has the first format that can hold it. repliesFormat added remembered replies, and salvage.go has the third.
+	// levelsFormat keeps a build that does not check a backup's feature level from emptying a fleet that could not load it.
+	firstFormat, repliesFormat, levelsFormat = 1, 2, 4
+
+	manifestFile = "manifest.json"
+	sumsFile     = "SHA256SUMS"
 	// longestManifest allows for a salvage that has each hash slot twice.
 	longestManifest = 2*keyspace.MaxDescentBytes + 64<<20
 )
@@ -27,6 +30,8 @@ const (
 // A Manifest describes a backup. It is never encrypted, and says nothing of any one session.
 type Manifest struct {
 	Format int `json:"format"`
+	// Salvage marks one, from levelsFormat on.
+	Salvage bool `json:"salvage,omitzero"`
 	// Fleet is the name of the fleet that the backup came from. It is only for people.
 	Fleet string `json:"fleet"`
 	// Formations are those of its groups, as far as their witnesses showed them.
@@ -60,6 +65,8 @@ type Part struct {
 	Sessions  int              `json:"sessions"`
 	// Counter is at least every version, fence and token that the group had given out. See [Blur].
 	Counter uint64 `json:"counter"`
+	// Level is the feature level that the group had. It is zero if release 7 or earlier made the cut.
+	Level int `json:"feature_level,omitzero"`
 	// HasReplies is set if the file has the reply to every write that could still be repeated at the cut.
 	HasReplies bool `json:"has_replies,omitzero"`
 	// DatedIDs is set if the group kept a horizon of IDs. Births then covers every dated ID that it had applied.
@@ -80,7 +87,12 @@ type Part struct {
 	SHA256 string `json:"sha256"`
 
 	verified blockSums
+	// itemsLevel is what the items need that have been read. The last release's command can copy a group that is above its own level.
+	itemsLevel int
 }
+
+// NeededLevel returns the feature level that the part needs, as far as its manifest and the reading of its file have shown.
+func (p *Part) NeededLevel() int { return max(p.Level, p.itemsLevel) }
 
 // inDoubt reports whether the part may have a session that has come back.
 func (p *Part) inDoubt() bool { return p.AwaitsRepair || p.MayHideReturn }
@@ -105,6 +117,15 @@ func (m *Manifest) Totals() (sessions int, bytes int64, counter uint64) {
 		sessions, bytes, counter = sessions+p.Sessions, bytes+p.Bytes, max(counter, p.Counter)
 	}
 	return sessions, bytes, counter
+}
+
+// Level returns the feature level that a fleet needs to hold all the parts, and to take every write that theirs took.
+func (m *Manifest) Level() int {
+	level := session.FloorLevel
+	for _, p := range m.Parts {
+		level = max(level, p.NeededLevel())
+	}
+	return level
 }
 
 // Births covers every dated ID that the fleet had applied, and reports whether any of its groups refused undated ones.

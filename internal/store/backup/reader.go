@@ -75,8 +75,8 @@ func open(dir string, from source) (*Backup, error) {
 	digest := sha256.Sum256(text)
 	b.ID = idOf(text)
 	switch err := json.Unmarshal(text, &b.Manifest); {
-	case b.Format > salvageFormat && bytes.Contains(sums, hex.AppendEncode(nil, digest[:])):
-		return nil, fmt.Errorf("the backup in %s has format %d, and this version reads %d: use a newer muster", dir, b.Format, salvageFormat)
+	case b.Format > levelsFormat && bytes.Contains(sums, hex.AppendEncode(nil, digest[:])):
+		return nil, fmt.Errorf("the backup in %s has format %d, and this version reads %d: use a newer muster", dir, b.Format, levelsFormat)
 	case err != nil:
 		return nil, b.damaged(manifestFile, err)
 	case !bytes.Equal(sums, b.sums(text)):
@@ -84,6 +84,9 @@ func open(dir string, from source) (*Backup, error) {
 	}
 	if err := cmp.Or(b.check(), b.checkSignature(text)); err != nil {
 		return nil, b.damaged(manifestFile, err)
+	}
+	if b.Level() > session.NewestLevel {
+		return nil, fmt.Errorf("the backup in %s has feature level %d, and this version has %d: use a newer muster", dir, b.Level(), session.NewestLevel)
 	}
 	for i, p := range b.Parts {
 		b.Parts[i].MayHideReturn = p.MayHideReturn || !b.RecordsDoubt
@@ -210,7 +213,8 @@ func (b *Backup) readPart(ctx context.Context, p *Part, visit func(*session.Item
 		}
 		var visitErr error
 		found := 0
-		err = p.read(r, func(it *session.Item) error { visitErr = visit(it); return visitErr }, func(_ []byte, sessions int) error {
+		err = p.read(r, func(it *session.Item) error { visitErr = visit(it); return visitErr }, func(piece []byte, sessions int) error {
+			p.itemsLevel = max(p.itemsLevel, session.LoadOp("", 0, piece).Level())
 			advance(sessions - found)
 			found, visitErr = sessions, ctx.Err()
 			return visitErr

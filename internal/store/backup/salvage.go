@@ -19,7 +19,7 @@ const salvageFormat = 3
 const uncounted = -1
 
 // IsSalvage reports whether `muster salvage` has written it.
-func (m *Manifest) IsSalvage() bool { return m.Format == salvageFormat }
+func (m *Manifest) IsSalvage() bool { return m.Format == salvageFormat || m.Salvage }
 
 // MakeSalvage comes before the first Add, which then counts each part's sessions itself.
 func (w *Writer) MakeSalvage() { w.isSalvage, w.manifest.Format = true, salvageFormat }

@@ -141,7 +141,10 @@ func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(ses
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if hasReplies {
-		w.manifest.Format = max(w.manifest.Format, format)
+		w.manifest.Format = max(w.manifest.Format, repliesFormat)
+	}
+	if part.Level >= session.EighthLevel {
+		w.manifest.Format, w.manifest.Salvage = levelsFormat, w.isSalvage
 	}
 	w.manifest.Parts, w.order[part.Group] = append(w.manifest.Parts, part), cutNumber
 	return nil

@@ -139,6 +139,8 @@ type Export struct {
 	// Counter is at least every version, fence and token that the store had given out.
 	Counter  uint64
 	Sessions int
+	// Level is the feature level of the store.
+	Level int
 	// HasReplies is set if it includes the reply to every write that may yet be repeated.
 	HasReplies bool
 	// DatesIDs is [Store.DatesIDs], and Births covers every dated ID that the store has applied.
@@ -158,7 +160,7 @@ type Export struct {
 
 // Export is as cheap as [Store.View].
 func (s *Store) Export() *Export {
-	e := &Export{Counter: s.counter, Sessions: s.Len(), now: s.now, sessions: s.sessions.snapshot()}
+	e := &Export{Counter: s.counter, Sessions: s.Len(), Level: s.Level(), now: s.now, sessions: s.sessions.snapshot()}
 	e.DatesIDs, e.Births = s.horizon.kept, s.allBirths()
 	e.ofGroup = s.groupItems()
 	return e
