@@ -27,7 +27,7 @@ func saveAndLoseAll(f *Fleet, disks [2][roster.DataSlots]*Directory) (saved []re
 		x.LoseRecords()
 	}
 	f.settleWitnesses()
-	clear(f.served) // nothing remembers the epochs, so they begin again
+	clear(f.served)   // nothing remembers the epochs, so they begin again
 	f.Run(5 * second) // empty disks without records do not latch: they wait for an operator
 	return saved
 }
