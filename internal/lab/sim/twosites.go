@@ -40,6 +40,17 @@ func (p *Process) isFar() func(roster.Process) bool {
 	return nil
 }
 
+// places goes by slots, so a stand-in is not in the first zone.
+func (p *Process) places() (places roster.Places) {
+	isCrossed := func(w *World) bool { return w != nil && (w.TwoSites || w.referee.westWasLost) }
+	if isCrossed(p.world.ward) {
+		places.InFirstZone = func(q roster.Process) bool { return isWestern(q) && q.Slot != roster.SixthSlot }
+	} else if isCrossed(p.world) {
+		places.InFirstZone = func(q roster.Process) bool { return !isWestern(q) }
+	}
+	return places
+}
+
 // sawStored goes by the message's sender, since the process may have given that incarnation up in the same turn.
 func (r *referee) sawStored(by roster.Incarnation, term, index uint64) {
 	if at := (termOfEra{by.Era, term}); by.Slot >= easternSlots {

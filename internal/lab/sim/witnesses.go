@@ -19,6 +19,8 @@ type Witness struct {
 	// Down makes it unreachable for all, and DeafTo, if set, for some processes.
 	Down   bool
 	DeafTo func(*Process) bool
+	// IsCutFrom, if set, tells which of its processes a data group's process cannot reach.
+	IsCutFrom func(asker, keeper *Process) bool
 	// Stuck makes it take no note, though it still serves founders.
 	Stuck bool
 	// Delay is added to each way. Loss is the chance that either way loses a message, and Late that it brings a copy much later.
@@ -129,7 +131,7 @@ func (x *Witness) take(taken func()) {
 }
 
 func (x *Witness) mend() {
-	x.Down, x.Stuck, x.DeafTo, x.Delay, x.Loss, x.Late = false, false, nil, 0, 0, 0
+	x.Down, x.Stuck, x.DeafTo, x.IsCutFrom, x.Delay, x.Loss, x.Late = false, false, nil, nil, 0, 0, 0
 }
 
 // An Exchange is a query on its way to a witness, or with a Reply on its way back.
@@ -226,7 +228,8 @@ func (e Exchange) findLeader(until time.Duration) {
 			w.After(50*ms, func() { e.findLeader(until) })
 		}
 	}
-	leaders := slices.DeleteFunc(w.Witnesses[e.Witness].Processes(), func(p *Process) bool { return !p.leads() })
+	x := w.Witnesses[e.Witness]
+	leaders := slices.DeleteFunc(x.Processes(), func(p *Process) bool { return !p.leads() || x.IsCutFrom != nil && x.IsCutFrom(e.From, p) })
 	if len(leaders) == 0 {
 		again()
 		return

@@ -109,6 +109,10 @@ func groupProblem(c *admin.Client, g *admin.Group, witnesses ...*admin.Group) ad
 		p.What = "its clients are not served: " + g.DeadEnd
 		p.Advice, p.Command = "The voters mend that within seconds. If it lasts, check where that name leads from here and from their hosts.", ""
 		p.Many = admin.Remedy{What: "groups send their clients where they are not served", Advice: "If it lasts, check where the voters' names lead. For one group's details:", Command: c.Command("status", "--group G")}
+	case g.Health == admin.Unavailable && doubts(g, evidence.FirstZoneSilent):
+		p.What, p.Evidence, p.Command = "it has lost its majority, and may not restart without the first zone", g.Evidence(), ""
+		p.Advice = "Start that zone's hosts on their latest disks, the witnesses' too, and let the zones reach each other. To go on without that zone or those hosts, run `muster site lose`."
+		return p.OrMany("groups may not restart without the first zone")
 	case g.Health == admin.Unavailable && g.Answers():
 		p.What = "it has no leader"
 		p.Advice, p.Command = "It goes on by itself when "+g.Shape().QuorumInWords()+" live voters can reach each other, or five slots have a process.", ""

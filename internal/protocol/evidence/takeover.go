@@ -22,6 +22,9 @@ type Takeover struct {
 	Admit func(*RecordSet, witness.Position) error
 	// Configured are the witnesses that the group's settings name, and Dead those that an operator has said not to wait for.
 	Configured, Dead []int
+	// Automatic means that no operator has ordered the era. FirstZoneNeeds is then as in [Verdict].
+	Automatic      bool
+	FirstZoneNeeds int
 	// Fresh are the records to create if Admit accepts a set that has none.
 	Fresh witness.List
 	// Holdings are what those begin with.
@@ -38,10 +41,12 @@ type Takeover struct {
 type Step struct {
 	Witness int
 	witness.Request
+	// Later means that the witness has just been asked the same.
+	Later bool
 }
 
 // Next returns what to ask for now, or that the era owns all of List. After an error the era must not be founded.
-// When it asks for a Read it forgets that witness's reading, and only the reply to a new request may take its place.
+// When it asks for a Read at once it forgets that witness's reading, and only the reply to a new request may take its place.
 func (t *Takeover) Next(readings Readings) (steps []Step, owned bool, err error) {
 	set := readings.setWithout(t.Fresh, t.Configured)
 	if slices.ContainsFunc(set.Silent, func(w int) bool { return !slices.Contains(t.Dead, w) }) {
@@ -57,6 +62,9 @@ func (t *Takeover) Next(readings Readings) (steps []Step, owned bool, err error)
 		return nil, false, err
 	}
 	t.Set = set
+	if reads := t.awaitFirstZone(readings); len(reads) > 0 {
+		return reads, false, nil
+	}
 	if len(t.List()) == 0 {
 		return nil, false, errors.New("no witness is left to keep a record")
 	}
@@ -78,10 +86,21 @@ func (t *Takeover) Next(readings Readings) (steps []Step, owned bool, err error)
 	return steps, len(steps) == 0, nil
 }
 
+// awaitFirstZone reads again each witness that hears too little of the first zone. So no record is taken without that
+// zone, and no era is founded until it has stored the Take.
+func (t *Takeover) awaitFirstZone(readings Readings) (steps []Step) {
+	for _, r := range t.Set.Records {
+		if t.Automatic && !HearsFirstZone(readings[r.Witness], t.FirstZoneNeeds) {
+			steps = append(steps, Step{Witness: r.Witness, Request: witness.Request{Op: witness.Read}, Later: true})
+		}
+	}
+	return steps
+}
+
 func (t *Takeover) readAgain(readings Readings) (steps []Step) {
 	for _, w := range slices.Sorted(maps.Keys(readings)) {
 		if !slices.Contains(t.Dead, w) {
-			readings[w], steps = nil, append(steps, Step{w, witness.Request{Op: witness.Read}})
+			readings[w], steps = nil, append(steps, Step{Witness: w, Request: witness.Request{Op: witness.Read}})
 		}
 	}
 	return steps
@@ -120,7 +139,7 @@ func (t *Takeover) Leftovers(readings Readings) (refs []witness.Ref) {
 }
 
 func (t *Takeover) take(r Record) Step {
-	return Step{r.Witness, witness.Request{Op: witness.Take, ID: r.ID, Version: r.Version, Owner: t.Founding, From: t.Log.Founding}}
+	return Step{Witness: r.Witness, Request: witness.Request{Op: witness.Take, ID: r.ID, Version: r.Version, Owner: t.Founding, From: t.Log.Founding}}
 }
 
 // create returns the next step towards a new record, unless that is there. What another form has left
@@ -143,5 +162,5 @@ func (t *Takeover) create(fresh witness.Ref, reading *witness.Reply) []Step {
 			q = witness.Request{Op: witness.Delete, ID: r.ID, Base: entry}
 		}
 	}
-	return []Step{{fresh.Witness, q}}
+	return []Step{{Witness: fresh.Witness, Request: q}}
 }

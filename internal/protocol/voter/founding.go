@@ -27,7 +27,7 @@ type founding struct {
 func newFounding(e *env, b *message.BeginEra, log *datadir.Contents, order *orders.Order, salvaged [][]byte) *founding {
 	f := &founding{env: e, BeginEra: b, order: order, pieces: salvaged}
 	e.fillRandom(f.id[:])
-	f.takeover = newTakeover(e, witness.Founding{Era: b.Term, ID: f.id}, log, order)
+	f.takeover = newTakeover(e, witness.Founding{Era: b.Term, ID: f.id}, b.FirstZoneNeeds, log, order)
 	if order.Migrates() {
 		f.order = nil
 	}

@@ -67,6 +67,13 @@ func (in *inquiry) ask(w int, q witness.Request) {
 	}
 }
 
+// askLater is ask, after a pause.
+func (in *inquiry) askLater(w int, q witness.Request) {
+	if in.pending[w] == nil {
+		in.pending[w] = &question{Request: q, first: in.nextNumber(), repeat: in.clock.NextRetry()}
+	}
+}
+
 func (in *inquiry) remind() {
 	for _, w := range slices.Sorted(maps.Keys(in.pending)) {
 		if q := in.pending[w]; q.repeat.Over() {

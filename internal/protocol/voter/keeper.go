@@ -56,7 +56,7 @@ func (v *Voter) Witness(now time.Duration, from int, q *witness.Request, done fu
 	}
 	op := v.Sessions().RecordsOp(q, v.keeper.scratch)
 	v.keeper.scratch = op.Value
-	c := &recordCall{keeper: &v.keeper, clock: v.clock, group: q.Group, reply: q.Refuse(witness.Unavailable), done: done}
+	c := &recordCall{voter: v, keeper: &v.keeper, clock: v.clock, group: q.Group, reply: q.Refuse(witness.Unavailable), done: done}
 	c.Client = c
 	c.Add(&op)
 	c.electedAt = now
@@ -115,6 +115,7 @@ func (e *env) authorizes(q *witness.Request) bool {
 // A recordCall is one request on its way through a round.
 type recordCall struct {
 	Request
+	voter  *Voter
 	keeper *keeper
 	clock  *timers.Clock
 	group  int
@@ -131,6 +132,9 @@ func (c *recordCall) Answer(result *session.Result) {
 }
 
 func (c *recordCall) Done(*Request, *Refusal) {
+	if c.reply.Op == witness.Read && c.reply.Status == witness.OK {
+		c.countFirstZone()
+	}
 	switch counts := &c.keeper.counts; {
 	case c.reply.Status == witness.Unavailable:
 		counts.Unavailable++
@@ -150,6 +154,15 @@ func (c *recordCall) Done(*Request, *Refusal) {
 		}
 	}
 	c.done(c.reply)
+}
+
+// countFirstZone has a voter that no longer leads refuse the Read, since it cannot say what the others have stored.
+func (c *recordCall) countFirstZone() {
+	if l := c.voter.leader(); l != nil {
+		l.countFirstZone(c.group, &c.reply)
+	} else if c.voter.cfg.Places.InFirstZone != nil {
+		c.reply = witness.Reply{Number: c.reply.Number, Op: witness.Read, Status: witness.Unavailable}
+	}
 }
 
 // quiet returns how long the group is known to have had no receipt. The last leader may have given one just before the election.

@@ -29,6 +29,12 @@ func (rs *reports) recordRoster(from roster.Process, r *roster.Roster) {
 	rs.known.Learn(r.Processes()...)
 }
 
+// withoutPast leaves out what the receiver of a RosterReply has no use for.
+func withoutPast(r roster.Roster) roster.Roster {
+	r.History, r.Former, r.Earlier = nil, nil, nil
+	return r
+}
+
 // forgetRosters drops the rosters that have been heard so far, so that only later answers show an era to be running.
 func (rs *reports) forgetRosters() {
 	for slot := range rs.Reports {

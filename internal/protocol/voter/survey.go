@@ -73,7 +73,7 @@ func (s *survey) add(from roster.Process, a *message.Answer) {
 	s.inquiry.includeRoster(a.Storage.Roster)
 	s.Respondents = append(s.Respondents, evidence.Respondent{
 		Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless,
-		Stranded: a.Stranded, FailedFoundings: a.FailedFoundings, Memory: a.Memory,
+		Stranded: a.Stranded, FailedFoundings: a.FailedFoundings, Memory: a.Memory, Owners: a.Owners,
 	})
 	s.askEveryone()
 }
@@ -82,7 +82,7 @@ func (s *survey) weigh() evidence.Verdict { return s.Weigh(s.policy()) }
 
 func (s *survey) policy() evidence.Policy {
 	return evidence.Policy{
-		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded, Sharing: s.cfg.Sharing,
+		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded, Sharing: s.cfg.Sharing, Places: s.cfg.Places,
 		Shape:      roster.ShapeOf(len(s.cfg.Peers)),
 		IsDeadlock: s.outage.IsDeadlock, NeedsRecords: s.needsRecords(), AwaitsOwnDisks: s.outage.AwaitsOwnDisks(),
 		Fenced: s.cfg.FencedRollCall, WaitedForAll: s.outage.WaitedForAll(), IsQuiet: s.outage.IsQuiet, OutlastsPause: s.outage.OutlastsPause,

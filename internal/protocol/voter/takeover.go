@@ -23,7 +23,7 @@ type takeover struct {
 }
 
 // newTakeover returns nil if the group has no witnesses.
-func newTakeover(e *env, era witness.Founding, log *datadir.Contents, order *orders.Order) *takeover {
+func newTakeover(e *env, era witness.Founding, firstZoneNeeds int, log *datadir.Contents, order *orders.Order) *takeover {
 	t := &takeover{inquiry: newInquiry(e), order: order}
 	t.includeRoster(log.Roster)
 	if order != nil && order.Records != nil {
@@ -37,6 +37,7 @@ func newTakeover(e *env, era witness.Founding, log *datadir.Contents, order *ord
 		e.fillRandom(t.pass[:])
 	}
 	t.Takeover = evidence.Takeover{Log: log.End(), Founding: era, Admit: order.Admits, Dead: order.DeadWitnesses()}
+	t.Automatic, t.FirstZoneNeeds = order == nil, firstZoneNeeds
 	t.Holdings, t.Configured = t.firstHoldings(), e.configuredWitnesses()
 	for _, w := range t.Configured {
 		if fresh := (witness.Ref{Witness: w}); !slices.Contains(t.Dead, w) {
@@ -62,6 +63,10 @@ func (t *takeover) advance(w int, reply witness.Reply) (owned bool, err error) {
 	}
 	steps, owned, err := t.Next(t.readings)
 	for _, step := range steps {
+		if step.Later {
+			t.askLater(step.Witness, step.Request)
+			continue
+		}
 		if step.Op == witness.Read {
 			delete(t.pending, step.Witness) // one that is under way began too early
 			t.ask(step.Witness, step.Request)

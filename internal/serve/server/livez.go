@@ -26,14 +26,15 @@ func (s *server) livez(w http.ResponseWriter, r *http.Request) {
 }
 
 var publicDoubts = map[evidence.DoubtKind]string{
-	evidence.SlotDown:      "a slot of its group has no process",
-	evidence.WrongStorage:  "some of its group's disks are empty, damaged or not their own",
-	evidence.UnseenQuorum:  "three earlier voters of its group may still be running",
-	evidence.Forked:        "its group's disks hold two histories",
-	evidence.RolledBack:    "its group's disks have been rolled back",
-	evidence.Manual:        `roll_call is "manual"`,
-	evidence.RecordLost:    "a witness lacks its group's record",
-	evidence.WitnessSilent: "a witness of its group is silent",
+	evidence.SlotDown:        "a slot of its group has no process",
+	evidence.WrongStorage:    "some of its group's disks are empty, damaged or not their own",
+	evidence.UnseenQuorum:    "three earlier voters of its group may still be running",
+	evidence.Forked:          "its group's disks hold two histories",
+	evidence.RolledBack:      "its group's disks have been rolled back",
+	evidence.Manual:          `roll_call is "manual"`,
+	evidence.RecordLost:      "a witness lacks its group's record",
+	evidence.WitnessSilent:   "a witness of its group is silent",
+	evidence.FirstZoneSilent: "a witness of its group hears too little of the first zone",
 }
 
 // publicReason says why a voter is refused or its group cannot restart, or else is empty.

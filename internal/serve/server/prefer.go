@@ -32,5 +32,6 @@ func (s *server) followPreference() {
 		s.voter.AllowRounds(mostRounds)
 	}
 	s.voter.SetFar(by.layout.FarSite(s.cfg.Group))
+	s.voter.SetPlaces(by.layout.RollCallPlaces(s.cfg.Group))
 	s.voter.Prefer(by.layout.Leadership(s.cfg.Group, hashSlots), by.layout.NearWitnesses(s.cfg.Group, s.zone()))
 }

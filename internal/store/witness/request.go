@@ -12,7 +12,7 @@ type Op uint8
 // Each comment lists the fields of Request that the operation uses beside Group, then those of Reply that it fills.
 // Any but Read also fills Owner, Base, End and Digest if the record exists, whatever the status.
 const (
-	// Read is a quorum read of all the group's records: -> Records Ticket Quiet LinkedQuiet
+	// Read is a quorum read of all the group's records: -> Records Ticket Quiet LinkedQuiet, and see [Reply.FirstZone]
 	Read Op = iota + 1
 	// Note tells a record how far its owner's log has come, and OK is the receipt:
 	// ID Base After Entries List Digest Holdings Ceilings
@@ -157,6 +157,14 @@ type Reply struct {
 	// LinkedQuiet is the same for each slot, but counts only connections that are still open. Those of a process close when it is killed.
 	LinkedQuiet []time.Duration
 }
+
+// FirstZone is for the reply to a Read. The witness is crossed if it has its majority in the second of two zones, and the first is in service.
+// It then counts its voters in the first that answer its leader, and have stored each Take that Records shows.
+// That travels in End, for which a Read has no use. It is sent plus one, so that zero means no such zone.
+func (r *Reply) FirstZone() (voters uint64, crossed bool) { return r.End - 1, r.End != 0 }
+
+// SetFirstZone sets it.
+func (r *Reply) SetFirstZone(voters uint64) { r.End = voters + 1 }
 
 // Refuse returns a reply that has only a status.
 func (q *Request) Refuse(status Status) Reply {

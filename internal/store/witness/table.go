@@ -45,6 +45,22 @@ func (t *Table) Len() (n int) {
 	return n
 }
 
+// Owners returns, by data group, the latest era that owns an open record, or zero. The table may be nil.
+func (t *Table) Owners() (eras []uint64) {
+	if t == nil {
+		return nil
+	}
+	for number, g := range t.groups {
+		for _, r := range g.records {
+			if !r.Closed() {
+				eras = append(eras, make([]uint64, max(0, number+1-len(eras)))...)
+				eras[number] = max(eras[number], r.Owner.Era)
+			}
+		}
+	}
+	return eras
+}
+
 // HasOwnerAfter reports whether some record's owner is later than its group's era in a list. One whose era is unknown
 // has zero there, and goes by the latest of all. Those beyond the list are out of use.
 func (t *Table) HasOwnerAfter(eras []uint64) bool {

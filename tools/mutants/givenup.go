@@ -1,0 +1,30 @@
+package main
+
+const firstZoneFile = "protocol/evidence/firstzone.go"
+
+var givenUpMutants = []mutant{
+	{"a zone that was given up restarts beside restored disks", "TestRestoredDisksDoNotReviveAZoneThatWasGivenUp", []edit{
+		{firstZoneFile, "return !crossed ||", "return true || !crossed ||"},
+	}},
+	{"a group's own disks speak for the first zone", "TestClonesDoNotLetTheSecondZoneGoOnByItself", []edit{
+		{firstZoneFile, "max(needs, 1)", "needs"},
+	}},
+	{"two disks speak for the first zone", "TestClonesDoNotLetTheSecondZoneGoOnByItself", []edit{
+		{firstZoneFile, "firstZoneQuorum = 3", "firstZoneQuorum = 2"},
+	}},
+	{"a restart needs four disks of the first zone", "TestTwoZonesRestartByThemselvesWithAMajorityOfTheFirst", []edit{
+		{firstZoneFile, "firstZoneQuorum = 3", "firstZoneQuorum = 4"},
+	}},
+	{"a founder does not wait for the first zone", "TestAFounderWaitsUntilTheFirstZoneHasStoredItsTake", []edit{
+		{"protocol/evidence/takeover.go", "if t.Automatic && ", "if false && "},
+	}},
+	{"a witness counts voters that lack a Take", "TestAFounderWaitsUntilTheFirstZoneHasStoredItsTake", []edit{
+		{"protocol/voter/firstzone.go", "l.healthyVoters(seen)", "l.healthyVoters(min(seen, 0))"},
+	}},
+	{"a witness obeys an era that it has given up", "TestAWitnessThatRestartsObeysNoEraThatItHasGivenUp", []edit{
+		{"protocol/voter/firstzone.go", "return c.order == nil && ", "return false && "},
+	}},
+	{"a zone is given up though it has begun an era", "operate/sites.TestAZoneThatHasBegunAnEraIsNotGivenUp", []edit{
+		{"operate/sites/takeover.go", "return t.checkOwners(g, part.Survey.Owners)", "return nil"},
+	}},
+}
