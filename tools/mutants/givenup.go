@@ -24,6 +24,18 @@ var givenUpMutants = []mutant{
 	{"a witness obeys an era that it has given up", "TestAWitnessThatRestartsObeysNoEraThatItHasGivenUp", []edit{
 		{"protocol/voter/firstzone.go", "return c.order == nil && ", "return false && "},
 	}},
+	{"an empty place stands for a voter that is in another", "TestAnEmptyPlaceDoesNotStandForAVoterThatIsInAnother", []edit{
+		{"protocol/evidence/elsewhere.go", "return !hasData && ", "return false && !hasData && "},
+	}},
+	{"a process that an operator has named does not stand for its slot", "TestAnOperatorMayGiveUpTheSlotsOtherPlace", []edit{
+		{"protocol/evidence/elsewhere.go", " && !c.Named", ""},
+	}},
+	{"a take-over chooses between a voter and its clone by chance", "TestATakeOverSeatsTheVotersThatAttestAndNotTheirClones", []edit{
+		{"protocol/evidence/verdict.go", "cmp.Compare(c.likeness, than.likeness),", ""},
+	}},
+	{"a roll call chooses between a disk and its copy by chance", "TestARollCallSeatsTheDisksThatHaveStayedAndNotTheirCopies", []edit{
+		{"protocol/evidence/verdict.go", "case r.Addr == voter.Addr && r.Bound == voter.Bound:", "case false:"},
+	}},
 	{"a zone is given up though it has begun an era", "operate/sites.TestAZoneThatHasBegunAnEraIsNotGivenUp", []edit{
 		{"operate/sites/takeover.go", "return t.checkOwners(g, part.Survey.Owners)", "return nil"},
 	}},

@@ -42,6 +42,7 @@ func (p *Process) isFar() func(roster.Process) bool {
 
 // places goes by slots, so a stand-in is not in the first zone.
 func (p *Process) places() (places roster.Places) {
+	places.InService = func(q roster.Process) bool { return slices.Contains(p.world.InService, q.Addr) }
 	isCrossed := func(w *World) bool { return w != nil && (w.TwoSites || w.referee.westWasLost) }
 	if isCrossed(p.world.ward) {
 		places.InFirstZone = func(q roster.Process) bool { return isWestern(q) && q.Slot != roster.SixthSlot }

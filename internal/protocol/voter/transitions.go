@@ -64,7 +64,7 @@ func (v *Voter) becomeMember(s start) *member {
 	m := newMember(v.env, v.shared, s)
 	v.setRole(m)
 	v.dir.ForgetReading()
-	v.fork, v.salvaged = nil, salvaged{}
+	v.fork, v.salvaged, v.named = nil, salvaged{}, false
 	v.coordinator.finding = finding{}
 	v.outage.MemberStarted()
 	v.known.Adopt(&m.Roster)

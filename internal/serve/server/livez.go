@@ -30,6 +30,7 @@ var publicDoubts = map[evidence.DoubtKind]string{
 	evidence.WrongStorage:    "some of its group's disks are empty, damaged or not their own",
 	evidence.UnseenQuorum:    "three earlier voters of its group may still be running",
 	evidence.Forked:          "its group's disks hold two histories",
+	evidence.VoterElsewhere:  "a voter of its group is silent, and another process in its slot has no data",
 	evidence.RolledBack:      "its group's disks have been rolled back",
 	evidence.Manual:          `roll_call is "manual"`,
 	evidence.RecordLost:      "a witness lacks its group's record",
