@@ -143,10 +143,20 @@ func (c *Client) reserve(ctx context.Context, r *reservation) (token string, err
 		}
 		token, err = c.evict(ctx, r)
 	}
-	if errors.Is(err, errInherited) { // which here means a pool's quarantine
+	if errors.Is(err, errStrayValue) { // which a session may carry from before its pool was changed
+		if err := c.requireFree(ctx, r.alias, r.key); err != nil {
+			return "", err
+		}
+	}
+	if errors.Is(err, errInherited) || errors.Is(err, errStrayValue) && r.fromPool { // here the first means a pool's quarantine
 		return "", &AliasError{Alias: r.alias}
 	}
 	return token, err
+}
+
+// needsMoreSteps reports whether the refusal of a first request for a reservation is one that only [Client.reserve] can judge.
+func needsMoreSteps(refusal error) bool {
+	return errors.Is(refusal, ErrExists) || errors.Is(refusal, errRevoked) || errors.Is(refusal, errStrayValue)
 }
 
 // evict replaces another session's reservation, unless that session or its heir carries the

@@ -122,6 +122,7 @@ type Client struct {
 	doubts   sync.Map      // from an ownID to its continuity: see noteDoubt
 	conns    atomic.Uint64 // numbers them
 	guesses  guesses
+	readies  readies
 	watched  atomic.Int64 // see watchTime
 	hadCalls bool         // in the watchdog's last round
 	// See spare.go. Only the watchdog uses lastTended.

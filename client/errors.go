@@ -155,6 +155,9 @@ func isUnknownTicket(reply error) bool {
 	return strings.HasPrefix(text, "ERR that is not a token") || strings.HasPrefix(text, "ERR that is not a receipt")
 }
 
+// errStrayValue means that an alias has the form of a pool's value, and no pool has that.
+var errStrayValue = fmt.Errorf("%w", ErrRejected)
+
 // refusal wraps an error reply that repeating the command would not cure.
 func refusal(reply error) error {
 	switch firstWord(reply) {
@@ -164,6 +167,9 @@ func refusal(reply error) error {
 		return fmt.Errorf("%w: %v", ErrTooLate, reply)
 	case "NOPERM":
 		return fmt.Errorf("%w: %v", ErrNotPermitted, reply)
+	}
+	if strings.HasPrefix(reply.Error(), "ERR no pool has the value") {
+		return fmt.Errorf("%w: %v", errStrayValue, reply)
 	}
 	err := fmt.Errorf("%w: %v", ErrRejected, reply)
 	if isUnknownTicket(reply) {

@@ -101,7 +101,7 @@ func (s *sending) reserve(w *write, result *Written) {
 			r.token, err = textOf(reply, err)
 			if err == nil && !r.isLookup {
 				s.client.guesses.remember(r.alias, r.key)
-			} else if !errors.Is(err, ErrExists) {
+			} else if !needsMoreSteps(err) {
 				w.err = firstError(w.err, err)
 			}
 			left--

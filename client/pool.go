@@ -48,6 +48,7 @@ func (p Pool) Info(ctx context.Context) (size, free int64, _ error) {
 }
 
 // Alias returns the alias of a value, for [Store.Lookup]. Write the value as the pool does, which is as package netip does.
+// A write with any other spelling, or with a value that the pool does not have, fails with ErrRejected.
 func (p Pool) Alias(value string) string {
 	return string(keyspace.AppendPoolStem(nil, []byte(p.name))) + keyspace.PoolMark + value
 }
@@ -59,7 +60,7 @@ type Taken struct {
 }
 
 // Option gives the value to a write's session, at no further round trip. After ten seconds the value may have
-// gone back to the pool. The write then reserves it again, or fails with [ErrAliasTaken] if another has taken it.
+// gone back to the pool. The write then reserves it again, or fails with [ErrAliasTaken] if it can no longer be had.
 func (t Taken) Option() Option { return func(w *write) { w.addAlias(*t.reservation()) } }
 
 // Token is that of the reservation, for a program that makes its write as a raw command.
@@ -100,77 +101,4 @@ func (p Pool) TakeAhead(ctx context.Context, key string) (outcome func() (Taken,
 		taking.Wait()
 		return t, p.client.losses.report(ctx, err)
 	}
-}
-
-const (
-	// A value that is kept ready is reserved again after renewEvery, so that half of the fleet's grace is always left.
-	renewEvery = 5 * time.Second
-	// refillPause follows a take in the background that has failed.
-	refillPause = time.Second
-)
-
-// Ready has a few of a pool's values at hand. A reservation names its session, so this is
-// for a function that chooses its sessions' keys. Otherwise use [Pool.TakeAhead].
-type Ready struct {
-	pool   Pool
-	newKey func() string
-	values chan Taken
-}
-
-// KeepReady keeps up to n values taken, each for a key from newKey, until ctx ends or the client is closed.
-// They are not free for others meanwhile. newKey may be called concurrently, and must never repeat itself.
-func (p Pool) KeepReady(ctx context.Context, n int, newKey func() string) *Ready {
-	r := &Ready{p, newKey, make(chan Taken)}
-	ctx, cancel := context.WithCancel(ctx)
-	detach := context.AfterFunc(p.client.ctx, cancel)
-	context.AfterFunc(ctx, func() { detach() })
-	for range n {
-		go r.keepOne(asSteps(ctx))
-	}
-	return r
-}
-
-func (r *Ready) keepOne(ctx context.Context) {
-	for ctx.Err() == nil {
-		t, err := r.pool.Take(ctx, r.newKey())
-		if err == nil {
-			err = r.offer(ctx, t)
-		}
-		if err != nil {
-			_ = sleep(ctx, refillPause)
-		}
-	}
-}
-
-// offer returns nil once a caller has the value.
-func (r *Ready) offer(ctx context.Context, t Taken) (err error) {
-	for err == nil {
-		select {
-		case r.values <- t:
-			return nil
-		case <-time.After(renewEvery):
-			t.token, err = r.pool.client.reserve(ctx, t.reservation())
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-	}
-	return err
-}
-
-// Take returns a value and the key that it is for, at once if one is ready. Otherwise it is [Pool.Take] with a new key.
-func (r *Ready) Take(ctx context.Context) (Taken, error) {
-	select {
-	case t := <-r.values:
-		return t, nil
-	default:
-	}
-	t, err := r.pool.Take(ctx, r.newKey())
-	if errors.Is(err, ErrPoolEmpty) { // the last may have come here meanwhile
-		select {
-		case t := <-r.values:
-			return t, nil
-		default:
-		}
-	}
-	return t, err
 }

@@ -171,10 +171,11 @@ func (c *command) addWords(words [][]byte) {
 func (r Raw) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	defer call.recycle()
 	_, err := r.client.perform(ctx, effect, call)
-	return rawOutcome(call, err)
+	return r.client.rawOutcome(call, err)
 }
 
-func rawOutcome(call *call, err error) ([]byte, error) {
+func (c *Client) rawOutcome(call *call, err error) ([]byte, error) {
+	c.readies.noteEnded(call)
 	if errors.Is(err, errNeedsInDoubt) {
 		return nil, asUnknown(err)
 	} else if err != nil {

@@ -49,6 +49,6 @@ type rawFlight struct {
 func (f *rawFlight) Stop() { f.own.drop(&f.flight) }
 
 func (f *rawFlight) landed(*flight, *turn) {
-	f.taker.Take(rawOutcome(f.call, f.err))
+	f.taker.Take(f.client.rawOutcome(f.call, f.err))
 	f.recycle()
 }

@@ -34,9 +34,9 @@ func (c *Conn) beginRepair(call *resp.Call) {
 	c.replyOK(call)
 }
 
-// passIfRepairing lets the repair's op into a group that is closed, and in any group its update past an owner's fence, and its reservation past a quarantine.
+// passIfRepairing lets the repair's op into a group that is closed, and in any group its update past an owner's fence, and its reservation past a pool's checks.
 func (c *Conn) passIfRepairing(op *session.Op) {
-	if c.repairs && (op.Kind == session.Update || op.Kind == session.Reserve && session.IsPooled(op.Key) || c.service.cfg.Backend.Sessions().AliasesAreClosed()) {
+	if c.repairs && (op.Kind == session.Update || op.Kind == session.Reserve && session.HasPoolMark(op.Key) || c.service.cfg.Backend.Sessions().AliasesAreClosed()) {
 		op.Flags |= session.Repairs
 	}
 }

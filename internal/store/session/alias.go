@@ -29,12 +29,13 @@ import "math"
 
 func (s *Store) reserve(op *Op, res *Result) Status {
 	e := lookUp(&s.reservations, op.Key)
+	res.Key = op.Key
 	if status := s.admitsHolder(&e, op); status != OK {
 		return status
 	}
 	e.value, e.deadline = op.Value, 0
 	status := s.put(&s.reservations, &e)
-	res.Key, res.Value, res.Version = op.Key, op.Value, e.version
+	res.Value, res.Version = op.Value, e.version
 	return status
 }
 

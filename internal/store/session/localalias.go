@@ -34,7 +34,7 @@ func (ls Labels) anyReserves() bool {
 // admitsReservation checks that a write may reserve an alias that its session does not carry.
 func (s *Store) admitsReservation(op *Op, alias []byte) Status {
 	hashSlot := keyspace.HashSlot(op.Key)
-	if keyspace.HashSlot(alias) != hashSlot || s.counter < s.revoked[uint16(hashSlot)] {
+	if keyspace.HashSlot(alias) != hashSlot || s.counter < s.revoked[uint16(hashSlot)] || s.isStrayValue(alias) {
 		return Revoked
 	}
 	switch holder := s.ReservedFor(alias); {

@@ -19,6 +19,9 @@ import (
 // PoolsLevel is the feature level of pools.
 const PoolsLevel = SeventhLevel
 
+// CheckedValuesLevel is the feature level from which only a pool's present values can be reserved, and none in quarantine.
+const CheckedValuesLevel = EighthLevel
+
 // The ops on a pool.
 const (
 	CreatePool   Kind = 55 // Key ID, Value from DefinePool. It succeeds, and changes nothing, if that very pool exists
@@ -195,18 +198,35 @@ func (s *Store) endReservation(e *entry) bool {
 	return true
 }
 
-// admitsHolder judges a Reserve, given the alias's present reservation. A quarantine keeps out all but the last
-// holder and a repair, whose session carries the alias already.
+// admitsHolder judges a Reserve, given the alias's present reservation. A repair's session carries the alias already, so its pool has no say.
+// A quarantine keeps out even the key that the reservation names, since that may have passed the value to an heir.
 func (s *Store) admitsHolder(e *entry, op *Op) Status {
+	held, renews := e.found && !e.expired(s.now), bytes.Equal(e.value, op.Value)
 	switch {
-	case !e.found || bytes.Equal(e.value, op.Value) || e.expired(s.now):
-		return OK
-	case e.deadline == 0:
+	case held && e.deadline == 0 && !renews:
 		return Exists
-	case op.Flags&Repairs == 0:
+	case op.Flags&Repairs != 0:
+		return OK
+	case held && e.deadline != 0 && (!renews || s.level >= CheckedValuesLevel):
 		return Taken
+	case s.isStrayValue(op.Key):
+		return NotFound
 	}
 	return OK
+}
+
+// isStrayValue reports whether an alias has the mark of a pool's value, though no pool would give out that very alias.
+// Its session would take it for a value of its own, which a pool could then give to another.
+func (s *Store) isStrayValue(alias []byte) bool {
+	if s.level < CheckedValuesLevel || !HasPoolMark(alias) {
+		return false
+	}
+	value, ok := parsePooled(alias)
+	if !ok {
+		return keyspace.LookupOf(alias) == nil
+	}
+	_, d, status := s.findPool(poolOfStem(value.stem))
+	return status != OK || value.form != d.form || value.number < d.first || value.number > d.last
 }
 
 func (s *Store) endQuarantines(limit int) {

@@ -117,6 +117,16 @@ func PoolValueOf(alias []byte) []byte {
 	return alias[bytes.LastIndexByte(alias, '@')+len(keyspace.PoolMark):]
 }
 
+// RespeltValue returns the value in such an alias as a pool would write it, or nil if it is no value or is written so already.
+func RespeltValue(alias []byte) []byte {
+	_, text, _ := bytes.Cut(alias[max(bytes.LastIndexByte(alias, '@'), 0):], []byte(keyspace.PoolMark))
+	form, number, ok := parseValue(text)
+	if respelt := form.appendValue(nil, number); ok && !bytes.Equal(respelt, text) {
+		return respelt
+	}
+	return nil
+}
+
 // A pooled is the alias of a pool's value, taken apart.
 type pooled struct {
 	stem   []byte
@@ -136,6 +146,9 @@ func parsePooled(alias []byte) (p pooled, ok bool) {
 	p.form, p.number, ok = parseValue(value)
 	return p, ok && bytes.Equal(p.form.appendValue(canonical[:0], p.number), value)
 }
+
+// HasPoolMark reports whether an alias has what sets those of pools apart, whatever else it has.
+func HasPoolMark(alias []byte) bool { return bytes.Contains(alias, []byte(keyspace.PoolMark)) }
 
 // IsPooled reports whether an alias has the form of a pool's.
 func IsPooled(alias []byte) bool {

@@ -3,6 +3,7 @@ package resp
 import (
 	"time"
 
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -75,4 +76,13 @@ func replyPoolInfo(e Encoder, res *session.Result, _ *Progress) {
 		e.Integer(int64(res.Cursor))
 		e.Integer(res.N)
 	}
+}
+
+// strayValue is the refusal of an alias that looks like a pool's value, and is none.
+func strayValue(alias []byte) Failure {
+	const beginning = "ERR no pool has the value that this alias names: "
+	if value := session.RespeltValue(alias); value != nil {
+		return beginning + "a pool writes it as " + Quote(value)
+	}
+	return beginning + "an alias with '" + keyspace.PoolMark + "' must be just as POOL.TAKE gives it, and within its pool's present range"
 }

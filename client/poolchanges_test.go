@@ -1,0 +1,64 @@
+package client_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/require"
+)
+
+func TestReadyValuesEndWithTheirPool(t *testing.T) {
+	t.Parallel()
+	c, ctx, name := connect(), t.Context(), rand.Text()
+	defer c.Close()
+	pool, sessions := c.Pool(name), client.Bytes(c)
+	require.NoError(t, pool.Create(ctx, "10.0.0.1", "10.0.0.100", 0))
+	carried, unused := must(pool.Take(ctx, name+"a")), must(pool.Take(ctx, name+"b"))
+	stamp := must(sessions.Create(ctx, carried.Key, "smf", nil, carried.Option()))
+	ready := pool.KeepReady(ctx, 4, rand.Text)
+	calmFleet().Await("four values are ready", func() error {
+		if _, free, err := pool.Info(ctx); err != nil || free > 94 {
+			return fmt.Errorf("%d are free: %v", free, err)
+		}
+		return nil
+	})
+	must(c.Raw().Write(ctx, [][]byte{[]byte("DEL"), []byte(name)}))
+	require.NoError(t, pool.Create(ctx, "10.1.0.1", "10.1.0.100", 0))
+	for range 8 {
+		if value := must(ready.Take(ctx)).Value; !strings.HasPrefix(value, "10.1.") {
+			t.Fatalf("%s was kept ready", value)
+		}
+	}
+
+	// A session keeps its value, and no other can have one of the old range.
+	must(sessions.Update(ctx, carried.Key, stamp.Fence, nil, client.Alias(carried.Alias)))
+	if _, err := sessions.Create(ctx, name+"c", "smf", nil, unused.Option()); !errors.Is(err, client.ErrAliasTaken) {
+		t.Errorf("a value that was taken earlier gives %v", err)
+	}
+	if _, err := sessions.Create(ctx, name+"c", "smf", nil, client.Alias(pool.Alias("10.0.0.99"))); !errors.Is(err, client.ErrRejected) {
+		t.Errorf("a chosen value gives %v", err)
+	}
+}
+
+func TestABatchNamesAValueThatIsInQuarantine(t *testing.T) {
+	t.Parallel()
+	c, ctx, name := connect(), t.Context(), rand.Text()
+	defer c.Close()
+	pool, sessions := c.Pool(name), client.Bytes(c)
+	require.NoError(t, pool.Create(ctx, "1", "1", time.Hour))
+	value := client.Alias(pool.Alias("1"))
+	must(sessions.Delete(ctx, name+"a", must(sessions.Create(ctx, name+"a", "smf", nil, value)).Fence))
+	for range 2 { // the first begins the quarantine
+		batch := sessions.Batch()
+		batch.Create(name+"b", "smf", nil, value)
+		err := batch.Send(ctx)[0].Err
+		if taken, ok := errors.AsType[*client.AliasError](err); !ok || taken.Alias != pool.Alias("1") {
+			t.Fatalf("the write ends with %v", err)
+		}
+	}
+}

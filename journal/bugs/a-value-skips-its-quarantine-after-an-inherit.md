@@ -1,0 +1,16 @@
+# A pool's value skipped its quarantine after an INHERIT
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Session `a` took a value and passed it to `b`, which then ended. In the quarantine, a new session `a` was given the value.
+
+**Cause.** A quarantine let in the key that the reservation names. The pool's group takes no part in an `INHERIT`, so that key need not be the last holder.
+
+**Fix.** From feature level 8 a quarantine lets in no key.
+
+**Not chosen.** The session's group could remember each value's last heir until the revocation, and put that in the receipt. That is new state in snapshots, parcels and backups, and a new form of receipt.
+
+**Cost.** A subscriber with a fixed address, who comes back under the same key, waits out the quarantine too. Such addresses belong in a pool that has none.
+Until the sweep has begun the quarantine, the key that took the value can still renew its reservation, since that looks just like the retry of a write.
+
+**Test.** `session.TestAQuarantineKeepsOutTheKeyThatTookTheValue`.

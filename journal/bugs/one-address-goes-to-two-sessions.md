@@ -1,0 +1,22 @@
+# One address went to two sessions
+
+**Found by** three independent testers (models).
+
+**How it showed.** A pool was deleted and created with another range, and its old range went to a second pool. `KeepReady` and `POOL.READY` went on giving values of the old range, however much later, and the second pool gave the same ones.
+Separately, a session reserved `2001:db8:a:1:0:0:0:0/64` by name, and the pool then gave out `2001:db8:a:1::/64`. An alias that lacked the proxy's database prefix did the same.
+
+**Cause.** Only a take looked at the pool. `ALIAS.RESERVE`, which also renews a ready value, accepted any name, and a name that was not exactly a pool's counted as an ordinary alias.
+
+**Fix.** From feature level 8 the store reserves an alias that has `@pool:` in it only if an existing pool would give out that very alias. That covers renewals, late tokens, chosen values and `RESERVE` in a write.
+The repair after a recovery is exempt, and a session keeps what it carries. A client, and so a proxy, also drops its ready values as soon as it has itself deleted their pool.
+
+| option | why not |
+|---|---|
+| accept other spellings, and store the shortest | the token, the look-up and the description would each need the same rewriting, and a wrong database prefix would still pass |
+| give a ready value up after a fixed time | it mends only the Go client, and puts idle values into quarantine |
+| refuse the token of an earlier pool | the session's group judges a token, and knows nothing of the pool. Asking would cost the round that a ready value saves |
+
+**Cost.** One search for the mark in each alias that is reserved, and one look-up of the pool if it is there. An ordinary alias can no longer contain `@pool:`.
+A value that was taken before the change stays usable until it is swept, like one that a session carries. Another process's ready values last for up to five seconds.
+
+**Tests.** `session.TestOnlyAPoolsPresentValuesCanBeReserved`, `session.TestAValueThatItsPoolHasLostIsNotRenewed`, `client.TestReadyValuesEndWithTheirPool`.
