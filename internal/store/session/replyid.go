@@ -91,7 +91,7 @@ func (s *Store) remembered(next *decodedOp) *reply {
 		r = s.heldReply(next)
 	}
 	if r == nil && s.hasFenceID(&next.op) { // this very write may have been applied below that level
-		if old := s.replies.recall(secureReplyID(&next.op), s.now); old != nil && old.arguments&^statusMask == s.argumentsOf(next, false) {
+		if old := s.replies.recall(secureReplyID(&next.op), s.now); old != nil && old.arguments&^statusMask == s.argumentsOf(next, FirstLevel) {
 			return old
 		}
 	}
