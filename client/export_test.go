@@ -66,3 +66,6 @@ func (c *Client) ReadManyWithin(ctx context.Context, limit time.Duration, key st
 	ls.run()
 	return errs
 }
+
+// IfOwner names the writer of one write, where a store names that of all.
+func IfOwner(owner string) Option { return option("IFOWNER", owner) }

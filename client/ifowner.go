@@ -6,7 +6,8 @@ package client
 // a fence also names the owner, and fails with [ErrFenced] unless the session is that owner's. There are two exceptions:
 // a handover to that owner, which is refused if the owner has been fenced, and a Patch with a fence of zero.
 //
-// With "", the fence alone is enough. That suits work on any owner's sessions, such as handling their timers.
+// With "", the fence alone is enough, except on a session that has come from a fenced owner: see [Client.FenceOwner].
+// To work on any owner's sessions, as when handling their timers, give the owner that you have read.
 func (s *Store[T]) As(owner string) *Store[T] { return &Store[T]{s.client, s.codec, owner} }
 
 // actFor makes a write depend on its session's owner, as [Store.As] says. Every write that takes a fence comes through here.

@@ -27,6 +27,7 @@ func TestAFencedOwnerCannotWriteWithAFenceThatItHasRead(t *testing.T) {
 	_, errs["Handover to itself"] = old.Handover(ctx, key, fence, oldName)
 	_, errs["HandoverWith"] = old.HandoverWith(ctx, key, fence, "third", nil)
 	_, errs["Touch"] = old.Touch(ctx, key, fence, time.Hour)
+	_, errs["Touch with no name"] = old.As("").Touch(ctx, key, fence, time.Hour)
 	_, errs["Patch"] = old.Patch(ctx, key, fence, client.Append([]byte("x")))
 	_, errs["Schedule"] = old.Schedule(ctx, key, fence, client.CancelTimer("t"))
 	_, errs["Delete"] = old.Delete(ctx, key, fence)
@@ -54,9 +55,9 @@ func TestAFencedOwnerCannotWriteWithAFenceThatItHasRead(t *testing.T) {
 
 	// Nothing has changed, and those who may write still can.
 	must(heir.Update(ctx, key, fence, nil, client.IfVersion(read.Version)))
-	must(old.As("").Touch(ctx, key, fence, time.Hour))
 	taken := must(old.As("third").Handover(ctx, key, fence, "third"))
 	must(old.As("third").Delete(ctx, key, taken.Fence))
+	must(old.As("").Delete(ctx, key, must(heir.Create(ctx, key, heirName, nil)).Fence))
 	_, _, _ = heir.Put(ctx, key, nil, client.TTL(time.Hour))
 	must(heir.Patch(ctx, key, 0, client.Append([]byte("x"))))
 }

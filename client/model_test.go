@@ -96,6 +96,7 @@ type record struct {
 	tags         map[string][]string
 	aliases      []string
 	timers       []string
+	bequeathed   bool // it has come from a fenced owner
 }
 
 func (rs records) clone() records {
@@ -168,7 +169,7 @@ func (m *model) checkSession(key string, s client.Session[[]byte], err error) {
 		return
 	}
 	m.expect(err)
-	got := record{s.Stamp, s.Owner, string(s.Value), int(s.TTL.Round(time.Hour).Hours()), map[string][]string{}, nil, want.timers}
+	got := record{s.Stamp, s.Owner, string(s.Value), int(s.TTL.Round(time.Hour).Hours()), map[string][]string{}, nil, want.timers, want.bequeathed}
 	for _, name := range plus(slices.Collect(maps.Keys(s.Tags)), slices.Collect(maps.Keys(s.MoreTags))...) {
 		got.tags[name] = plus(s.TagValues(name))
 	}

@@ -82,6 +82,10 @@ func (m *model) addConditions(w *randomWrite, old *record) {
 	failsIf(old == nil && w.kind != "create" && w.kind != "put", client.ErrNotFound)
 	failsIf(old != nil && w.kind == "create", client.ErrExists)
 	failsIf(old != nil && w.kind != "create" && (unfenced && was.owner != "" || !unfenced && w.fence != was.Fence), client.ErrFenced)
+	failsIf(was.bequeathed && w.kind == "touch", client.ErrFenced) // which takes no options, and so names no owner
+	if was.bequeathed && slices.Contains([]string{"update", "patch", "delete", "schedule"}, w.kind) {
+		w.options = append(w.options, client.IfOwner(was.owner))
+	}
 	switch n := m.random.IntN(6); {
 	case n < 2 && w.kind != "create" && w.kind != "touch":
 		w.options = append(w.options, client.IfVersion(max(was.Version, 1)+int64(n)))
@@ -331,7 +335,7 @@ func (m *model) modify() {
 		},
 	}, func(func(*session)) bool { return !m.oneIn(3) })
 	m.mayLoseReplyTo("update")
-	written, err := m.store.Modify(m.t.Context(), w.key, r.Fence, func(s *session) error {
+	written, err := m.storeFor(w.key).Modify(m.t.Context(), w.key, r.Fence, func(s *session) error {
 		for _, edit := range edits {
 			edit(s)
 		}
@@ -341,6 +345,14 @@ func (m *model) modify() {
 	if m.settle(w, next, written.Stamp, err); !errors.Is(err, client.ErrAliasTaken) {
 		m.checkSession(w.key, written, err)
 	}
+}
+
+// storeFor names a session's owner only if that is needed.
+func (m *model) storeFor(key string) *client.Store[[]byte] {
+	if r := m.records[key]; r != nil && r.bequeathed {
+		return m.store.As(r.owner)
+	}
+	return m.store
 }
 
 // passOn gives all of one owner's sessions to the other.
@@ -353,7 +365,8 @@ func (m *model) passOn() {
 	m.history = append(m.history, fmt.Sprint("pass on ", keys))
 	m.mayLoseReplyTo("handover")
 	var taken []client.Info
-	if m.oneIn(2) {
+	oneByOne := m.oneIn(2)
+	if oneByOne {
 		taken = must(m.store.TakeOver(ctx, client.Filter{Owner: from}, func(client.Info) string { return heir }))
 		m.same("TakeOver", len(taken), len(keys))
 	} else {
@@ -364,7 +377,7 @@ func (m *model) passOn() {
 	}
 	for _, key := range keys {
 		next := m.records.clone()
-		next[key].owner = heir
+		next[key].owner, next[key].bequeathed = heir, next[key].bequeathed || !oneByOne
 		m.settle(&randomWrite{kind: "handover", key: key}, next, must(m.store.Get(ctx, key)).Stamp, nil)
 	}
 	for _, info := range taken {
@@ -395,7 +408,7 @@ func (m *model) expire() {
 	}
 	key := pick(m, keys...)
 	m.history = append(m.history, "expire "+key)
-	stamp, err := m.store.Touch(m.t.Context(), key, m.records[key].Fence, time.Millisecond)
+	stamp, err := m.storeFor(key).Touch(m.t.Context(), key, m.records[key].Fence, time.Millisecond)
 	for m.expect(err); err == nil; {
 		_, err = m.store.Get(m.t.Context(), key)
 	}

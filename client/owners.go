@@ -23,7 +23,8 @@ type Fencing struct {
 
 // FenceOwner shuts an owner out of every group, and has each group hand the owner's sessions to the heirs.
 // Once it has returned nil, the owner's creates, handovers to it, and other writes to its sessions fail with ErrFenced.
-// So do its writes to the heirs' sessions, if it has set [Options.Owner]. Only a handover to another owner still works.
+// Only a handover to another owner still works. A session that has left it then refuses any other write that does not name its
+// present owner, so the heirs must set [Options.Owner] or use [Store.As].
 // Heirs learn of their sessions from [HandedOver] events, or from [Client.List].
 //
 // It returns how many sessions it knows to have been handed over, even with an error. A group that is down does not stop the others.

@@ -30,7 +30,7 @@ func (s *smf) markDormant(ctx context.Context) error {
 		Name: timerConsumer, Concurrent: true,
 		Handle: func(ctx context.Context, timer client.Event[pduSession]) error {
 			return outlast(ctx, func() error {
-				_, err := s.sessions.As("").Patch(ctx, timer.Key, timer.Fence, client.IfVersion(timer.Version), client.Tag(stateTag, dormant))
+				_, err := s.sessions.As(timer.Owner).Patch(ctx, timer.Key, timer.Fence, client.IfVersion(timer.Version), client.Tag(stateTag, dormant))
 				if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrFenced) || errors.Is(err, client.ErrNotFound) {
 					return nil
 				}

@@ -44,6 +44,9 @@ var eventMutants = []mutant{
 	{"events: a fenced owner may write with its heir's fence", "TestAFencedOwnerCannotWriteWithItsHeirsFence", []edit{
 		{"store/session/write.go", "!bytes.Equal(op.IfOwner, e.owner)", "!bytes.Equal(op.IfOwner, op.IfOwner)"},
 	}},
+	{"events: a fenced owner may write if it names nobody", "TestAFencedOwnerCannotWriteWithItsHeirsFence", []edit{
+		{"store/session/write.go", " || e.hidesItsWriter(op)", ""},
+	}},
 	{"events: a take-over trusts a cursor from before its fence", "store/session.TestATakeOverGoesInStepsAndBeginsAgainIfItsFenceWasLifted", []edit{
 		{"store/session/owners.go", "from = 0 //", "//"},
 	}},

@@ -95,7 +95,7 @@ func (f *function) loseAnInstance() {
 		fence := fmt.Sprint(item(r, 3))
 		r = f.do("SESSION.DELETE", key, fence, "IFOWNER", "stranger")
 		f.expect(429, word(r) == "FENCED", "a stranger read the fence of %s, and its delete got %v", key, r)
-		r = f.do("SESSION.TOUCH", key, fence, "100")
+		r = f.do("SESSION.TOUCH", key, fence, "100", "IFOWNER", heir)
 		f.expect(425, word(r) == "", "an heir's write got %v", r)
 	}
 	f.hearOf("EVENTS", heirs, func(event any) any { return item(event, 4) })

@@ -24,6 +24,10 @@ func TestAFencedOwnerCannotWriteWithItsHeirsFence(t *testing.T) {
 		for _, kind := range []session.Kind{session.Update, session.Patch, session.Touch, session.Handover, session.Delete} {
 			write := session.Op{Kind: kind, Key: key, ID: w.newID(), Fence: fence, IfOwner: old, Owner: []byte("third")}
 			w.Require("the old owner is refused", w.do(write).Status == session.Fenced)
+			if kind != session.Handover {
+				write.ID, write.IfOwner = w.newID(), nil
+				w.Require("so is a write that names nobody", w.do(write).Status == session.Fenced)
+			}
 		}
 		w.Do(session.Op{Kind: session.Update, Key: key, Fence: fence, IfOwner: heir})
 	})

@@ -32,7 +32,7 @@
 //	feed.go                     events, kept for their consumers
 //	event.go, selective.go      the kinds of event, and consumers that choose among them
 //	loss.go                     telling consumers of a restore or a recovery
-//	timers.go, owners.go        timers, and fencing a whole owner
+//	timers.go, owners.go        timers, and fencing a whole owner; bequeathed.go keeps it from its heirs' sessions
 //	eventitems.go               all those in snapshots, parcels and backups
 //	watch.go, atomic.go         transactions; counters.go has the counters in one
 //	move.go, parcel.go          moving hash slots between groups; serves.go refuses the rest

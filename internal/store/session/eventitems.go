@@ -232,8 +232,9 @@ func (op *Op) levelOfItems() (level int) {
 			level = max(level, EventsLevel)
 		}
 		if it.Type == Pool {
-			level = PoolsLevel
+			level = max(level, PoolsLevel)
 		}
+		level = max(level, it.Labels.level())
 		return nil
 	})
 	return level

@@ -10,7 +10,7 @@ import (
 // LabelKind tells tags from aliases and, in a write, setting from removing.
 type LabelKind uint8
 
-// The kinds of label. Sessions hold only Tag, Alias and Timer.
+// The kinds of label. Sessions hold only Tag, Alias, Timer and the mark of bequeathed.go.
 const (
 	Tag LabelKind = iota
 	Alias
@@ -169,4 +169,12 @@ func (ls Labels) last(want Label) int {
 		i++
 	}
 	return found
+}
+
+// level returns the feature level that a store needs to hold these labels, if that is above SeventhLevel, and otherwise 0.
+func (ls Labels) level() int {
+	if ls.isBequeathed() {
+		return BequeathedLevel
+	}
+	return 0
 }

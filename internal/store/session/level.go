@@ -66,10 +66,12 @@ func (op *Op) Level() int {
 func (op *Op) levelOfContents() (level int) {
 	for _, piece := range op.Keys {
 		for d := newDecoder(piece); d.More(); {
-			if it := d.parcelItem(); it.needsPoolsLevel() {
-				return PoolsLevel
+			if it := d.parcelItem(); it.kind == itemSession && labelsOf(it.bytes).level() > 0 {
+				level = max(level, labelsOf(it.bytes).level())
+			} else if it.needsPoolsLevel() {
+				level = max(level, PoolsLevel)
 			} else if it.kind == itemUntoldConsumer || it.kind == itemLostConsumers {
-				level = LossesLevel
+				level = max(level, LossesLevel)
 			} else if level == 0 && (it.kind == itemHorizon || isEventItem(it.kind) || it.needsSearchLevel()) {
 				level = max(DatedIDsLevel, EventsLevel, SearchLevel)
 			}

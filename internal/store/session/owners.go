@@ -220,6 +220,7 @@ func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (curs
 		work += lookWeight
 		if bytes.Equal(e.owner, owner) && hasAnyPrefix(e.key, prefixes) && !e.expired(s.now) && s.moves.servesHashSlot(hashSlot) {
 			e.owner, e.fence = heirs[hashSlot%len(heirs)], 0
+			s.markBequeathed(&e)
 			s.save(&e, &saved)
 			s.compact(size)
 			count, work = count+1, work+s.recordWeight()+size+s.selective.eventWeight()

@@ -34,7 +34,7 @@ func (s *Store) admits(e *entry, op *Op) Status {
 		return WrongType
 	case !e.heldBy(op),
 		op.Kind == Handover && s.fenced.shutOut(op.Owner, op.Key, s.now),
-		op.Kind != Handover && !s.repairsPastFences(op) && s.fenced.shutOut(e.owner, op.Key, s.now):
+		op.Kind != Handover && !s.repairsPastFences(op) && (s.fenced.shutOut(e.owner, op.Key, s.now) || e.hidesItsWriter(op)):
 		return Fenced
 	case op.IfVersion != 0 && op.IfVersion != e.version:
 		return Conflict
@@ -76,6 +76,9 @@ func (s *Store) change(op *Op, res *Result) Status {
 		return OK
 	}
 	if op.Kind == Handover {
+		if s.fenced.shutOut(e.owner, op.Key, s.now) {
+			s.markBequeathed(&e)
+		}
 		e.owner, e.fence = op.Owner, 0
 	}
 	if op.Kind == Update || op.Flags&WithValue != 0 {

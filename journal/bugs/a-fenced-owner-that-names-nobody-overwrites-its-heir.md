@@ -1,0 +1,22 @@
+# A fenced owner that named nobody overwrote its heir
+
+**Found by** an independent tester (a model).
+
+**How it showed.** In a new fleet, smf-a was fenced and smf-b saved a value. smf-a read the session, and its update with the new fence replaced that value.
+
+**Cause.** Only [`IFOWNER`](a-fenced-owner-overwrites-its-heir.md) tells the two apart, and nothing demanded it.
+
+**Fix.** From feature level 8, a session that leaves a fenced owner gets a mark, whether `OWNER.FENCE` or a handover takes it. It then refuses every write without `IFOWNER`, except a handover and the repair of aliases.
+The mark is a label, so snapshots, parcels and backups carry it with no new item. A parcel or a backup that has one needs level 8.
+
+| option | why not |
+|---|---|
+| clear the mark at the next handover | the fenced owner may still be running then, and could clear it by a handover of its own |
+| keep the former owner's name, and refuse only while its fence holds | a session can pass through any number of fenced owners, and a program without `IFOWNER` would fail only at times |
+| refuse all unnamed writes while any fence covers the key | it needs no stored mark, but one failed instance would stop the sessions of all the others |
+| demand `IFOWNER` of handovers too | the manual and the Go client leave it out of a handover to oneself, so every such take-over would fail |
+
+**Cost.** Five bytes for each such session. An heir that names no owner gets `FENCED`, and so does Go's `As("")`: the example's timers now write for the owner in the event.
+A fenced owner that names nobody can still hand a session to a third owner, since that looks just like the third's own take-over.
+
+**Tests.** `session.TestASessionFromAFencedOwnerTakesOnlyNamedWrites`, `session.TestASessionFromAFencedOwnerStaysSoInAMoveOrARestore`, `sim.TestAFencedOwnerCannotWriteWithItsHeirsFence`.
