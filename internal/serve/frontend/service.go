@@ -241,6 +241,7 @@ func NewService(cfg Config) *Service {
 func (s *Service) init(cfg Config, shared *common, commands map[string]*command) {
 	codec := resp.NewCodec()
 	codec.Wall, codec.Alone = cfg.ExpiryWall, cfg.Group == 0 && cfg.Routes().Keyspace.FirstGroups() == 1
+	codec.Date = s.date
 	most := min(2*inFlightBudget, cfg.MaxBuffered/4*3) // a small voter must have room for the replies
 	budget := min(inFlightBudget, most)
 	*s = Service{

@@ -119,19 +119,19 @@ func ReadItems(piece []byte, visit func(*Item) error) error {
 // storable reports whether a list from outside is one that a session could hold.
 func (ls Labels) storable() bool {
 	d := newDecoder(ls)
-	for count, timers, marks := 0, 0, 0; d.More(); {
+	for count, timers, nameless := 0, 0, 0; d.More(); {
 		kind, slot, token, name, value := d.Number(), d.Number(), d.Number(), d.Bytes(), d.Bytes()
 		switch {
 		case kind <= uint64(Alias):
 			count++
-		case kind == uint64(bequeathed) && len(name)+len(value) == 0:
-			marks++
+		case len(name) == 0 && (kind == uint64(bequeathed) || kind == uint64(Timer)):
+			nameless++
 		case kind == uint64(Timer):
 			timers++
 		default:
 			return false
 		}
-		if count > MaxValues || timers > MaxTimers || marks > 1 || slot|token != 0 || max(len(name), len(value)) > MaxKey {
+		if count > MaxValues || timers > MaxTimers || nameless > 2 || slot|token != 0 || max(len(name), len(value)) > MaxKey {
 			return false
 		}
 	}

@@ -175,6 +175,8 @@ func (ls Labels) last(want Label) int {
 func (ls Labels) level() int {
 	if ls.isBequeathed() {
 		return BequeathedLevel
+	} else if ls.hasDateOfTTL() {
+		return DatedTTLsLevel
 	}
 	return 0
 }

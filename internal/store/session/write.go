@@ -93,7 +93,7 @@ func (s *Store) change(op *Op, res *Result) Status {
 func (s *Store) finish(e *entry, op *Op, res *Result) Status {
 	status := s.editLabels(e, op)
 	if status == OK {
-		e.setTTL(s.now, op.TTL)
+		s.applyTTL(e, op)
 		status = s.save(e, res)
 	}
 	if status == OK {
@@ -116,7 +116,7 @@ func (s *Store) editLabels(e *entry, op *Op) Status {
 	if s.level >= SearchLevel {
 		s.labels = s.labels.withValues(op.Labels).withoutIdleLookups()
 	}
-	if !s.labels.withinLimits() || s.labels.hasTimers() && s.labels.Count(Timer) > MaxTimers {
+	if !s.labels.withinLimits() || s.labels.hasTimers() && s.labels.NamedTimers() > MaxTimers {
 		return TooMany
 	}
 	e.labels = s.labels

@@ -8,6 +8,8 @@ type Codec struct {
 	Errors map[string]uint64
 	// Wall is the clock by which new calls turn dates into TTLs. If it is nil, that is the machine's.
 	Wall func() time.Time
+	// Date is the clock by which replies show the time until an instant.
+	Date func() time.Time
 	// Alone says that the group began with every hash slot.
 	Alone   bool
 	tickets *tickets
@@ -15,7 +17,7 @@ type Codec struct {
 
 // NewCodec returns one whose alias tokens have no secret, until UseTicketKeys gives them one.
 func NewCodec() *Codec {
-	c := &Codec{Errors: map[string]uint64{}, tickets: new(tickets)}
+	c := &Codec{Errors: map[string]uint64{}, Date: time.Now, tickets: new(tickets)}
 	c.UseTicketKeys(nil)
 	return c
 }

@@ -36,8 +36,8 @@ func (x *expiry) take(c *Call, timeless string) bool {
 	return false
 }
 
-// ttl returns the time that is left, which is zero if a date has passed. A
-// group's log knows no dates, so they are converted here.
+// ttl returns the time that is left, which is zero if a date has passed.
+// The op has the date too: see session/instants.go.
 func (x *expiry) ttl(c *Call) time.Duration {
 	unit := time.Second
 	if x.option[0] == 'P' {
@@ -48,10 +48,7 @@ func (x *expiry) ttl(c *Call) time.Duration {
 	}
 	now := time.Duration(c.date().UnixNano())
 	date := time.Duration(c.integerOf(x.number, x.option, 1, int64((now+session.MaxTTL)/unit))) * unit
-	c.ByDate = true
-	if c.Once != nil {
-		c.Op.Cursor = uint64(date) // by which a later attempt is recognized
-	}
+	c.ByDate, c.Op.Cursor = true, uint64(date)
 	return max(0, date-now)
 }
 
@@ -267,13 +264,13 @@ func replyType(e Encoder, res *session.Result, _ *Progress) {
 // replyTTL rounds the milliseconds that are left to the nearest unit, as Redis does.
 func replyTTL(unit time.Duration) func(Encoder, *session.Result, *Progress) {
 	return func(e Encoder, res *session.Result, _ *Progress) {
-		switch {
+		switch left := e.timeLeft(&res.Session); {
 		case res.Status != session.OK:
 			e.Integer(-2)
-		case res.TTL == session.Forever:
+		case left < 0:
 			e.Integer(-1)
 		default:
-			e.Integer((milliseconds(res.TTL) + unit.Milliseconds()/2) / unit.Milliseconds())
+			e.Integer((left + unit.Milliseconds()/2) / unit.Milliseconds())
 		}
 	}
 }

@@ -237,7 +237,12 @@ func (e Encoder) state(s *session.Session) {
 	e.Integer(int64(s.Version))
 	e.Bulk(s.Owner)
 	e.Integer(int64(s.Fence))
-	e.Integer(milliseconds(s.TTL))
+	e.Integer(e.timeLeft(s))
+}
+
+// timeLeft returns the milliseconds until a session ends, by its TTL or by a timer, or -1.
+func (e Encoder) timeLeft(s *session.Session) int64 {
+	return milliseconds(s.TimeLeft(func() time.Duration { return time.Duration(e.codec.Date().UnixNano()) }))
 }
 
 // milliseconds rounds a TTL up, so that a session that exists never shows zero.

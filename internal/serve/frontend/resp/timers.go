@@ -46,9 +46,9 @@ func replyTimers(e Encoder, res *session.Result, _ *Progress) {
 	if e.noString(res) {
 		return
 	}
-	e.Array(res.Labels.Count(session.Timer))
+	e.Array(res.Labels.NamedTimers())
 	for l := range res.Labels.All() {
-		if l.Kind != session.Timer {
+		if l.Kind != session.Timer || l.IsDateOfTTL() {
 			continue
 		}
 		sc, _ := l.Schedule()
