@@ -102,7 +102,9 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	// A SESSION.ATOMIC that is too heavy cannot simply be refused: an earlier attempt may
 	// have been applied while its sessions were smaller. So its ID is still looked up.
 	heavy := cmd.Kind == session.Atomic && weight > maxTransactionWeight
-	if heavy {
+	if heavy && s.weigh(call, s.storedBytes, afterNone) <= maxTransactionWeight {
+		return c.awaitGrowth()
+	} else if heavy {
 		weight = call.Weight(func([]byte) int { return 0 })
 	}
 	admission := c.admit(cmd, weight)

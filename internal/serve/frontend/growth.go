@@ -21,21 +21,38 @@ func (s *Service) roughBytes() (bytes int, ok bool) {
 	return 0, s.cfg.Backend.Sessions().RecordBound() == 0
 }
 
+// An outlook says which of the writes in flight a weight allows for.
+type outlook bool
+
+const (
+	afterAll  outlook = true // and perhaps for others' too, since growth is only a sketch
+	afterNone outlook = false
+)
+
 // recordBytes returns how large a key's record may be once the voter has applied
 // all that it has been given. That is when the command being read will run.
 func (s *Service) recordBytes(key []byte) int {
-	growth := s.growth.of(key)
-	bytes, ok := s.roughBytes()
-	if !ok {
-		bytes = s.cfg.Backend.Sessions().RecordBytes(key)
+	growth := s.growth.of(key, false)
+	return min(s.storedBytes(key)+growth, session.MaxRecord)
+}
+
+// storedBytes returns how large it may be now.
+func (s *Service) storedBytes(key []byte) int {
+	if bytes, ok := s.roughBytes(); ok {
+		return bytes
 	}
-	return min(bytes+growth, session.MaxRecord)
+	return s.cfg.Backend.Sessions().RecordBytes(key)
 }
 
 // weigh returns a call's weight. A read by alias may find an heir, whose key the call does not name.
-func (s *Service) weigh(call *resp.Call, recordBytes func(key []byte) int) int {
+func (s *Service) weigh(call *resp.Call, recordBytes func(key []byte) int, o outlook) int {
 	weight := call.Weight(recordBytes)
 	if op := &call.Op; op.Kind == session.Get && len(op.Labels) > 0 {
+		for alias := range op.Labels.All() {
+			if o == afterAll {
+				weight += min(s.growth.of(alias.Name, true), session.MaxRecord)
+			}
+		}
 		if heir, ok := s.roughBytes(); ok {
 			return weight + heir
 		}
@@ -59,62 +76,81 @@ func (s *Service) weighAlone(call *resp.Call) int {
 			return weight + min(int(s.growth.total.Load()), session.MaxRecord)
 		}
 	}
-	weight := s.weigh(call, s.recordBytes)
+	weight := s.weigh(call, s.recordBytes, afterAll)
 	if s.isTooRough(weight) {
 		s.visit()
-		return s.weigh(call, s.recordBytes)
+		return s.weigh(call, s.recordBytes, afterAll)
 	}
 	return weight
 }
 
+// awaitGrowth postpones a transaction that is too heavy only by the writes in flight, which may be to other keys.
+// It is weighed again when any has been answered, so only what the store holds can have it refused.
+func (c *Conn) awaitGrowth() outcome {
+	c.wait.forGrowth = c.service.growth.total.Load()
+	return postponed
+}
+
+func (c *Conn) awaitsGrowth() bool {
+	return c.wait.forGrowth != 0 && c.wait.forGrowth == c.service.growth.total.Load()
+}
+
 // growth has how much the writes in flight may add to each record, and to all together. Every thread uses it.
 type growth struct {
-	// byKey is a count-min sketch: a key's growth is added to one counter of each row, so the lesser is never too low.
-	byKey [2][growthCounters]atomic.Int64
-	total atomic.Int64
+	// An alias that is being passed on counts as the largest record, so aliases are kept from the keys' counters.
+	byKey, byAlias sketch
+	total          atomic.Int64
 	// overdraft is the sum of their [session.Op.OverdraftBytes].
 	overdraft atomic.Int64
 }
 
+// A sketch is a count-min sketch: a name's growth is added to one counter of each row, so the lesser is never too low.
+type sketch [2][growthCounters]atomic.Int64
+
 const growthCounters = 1 << 10
 
 type keyGrowth struct {
-	hash  uint64
-	bytes int
+	hash    uint64
+	bytes   int32
+	isAlias bool
 }
 
 var growthSeed = maphash.MakeSeed()
 
-func (g *growth) counters(hash uint64) (a, b *atomic.Int64) {
-	return &g.byKey[0][hash%growthCounters], &g.byKey[1][hash>>32%growthCounters]
+func (g *growth) counters(hash uint64, isAlias bool) (a, b *atomic.Int64) {
+	rows := &g.byKey
+	if isAlias {
+		rows = &g.byAlias
+	}
+	return &rows[0][hash%growthCounters], &rows[1][hash>>32%growthCounters]
 }
 
-func (g *growth) of(key []byte) int {
+func (g *growth) of(name []byte, isAlias bool) int {
 	if g.total.Load() == 0 {
 		return 0
 	}
-	a, b := g.counters(maphash.Bytes(growthSeed, key))
+	a, b := g.counters(maphash.Bytes(growthSeed, name), isAlias)
 	return int(min(a.Load(), b.Load()))
 }
 
 // add appends to undo what remove will need.
-func (g *growth) add(undo []keyGrowth, key []byte, bytes int) []keyGrowth {
-	hash := maphash.Bytes(growthSeed, key)
-	g.change(hash, bytes)
-	return append(undo, keyGrowth{hash, bytes})
+func (g *growth) add(undo []keyGrowth, name []byte, bytes int, isAlias bool) []keyGrowth {
+	k := keyGrowth{maphash.Bytes(growthSeed, name), int32(bytes), isAlias}
+	g.change(k, +1)
+	return append(undo, k)
 }
 
 func (g *growth) remove(undo []keyGrowth) {
 	for _, k := range undo {
-		g.change(k.hash, -k.bytes)
+		g.change(k, -1)
 	}
 }
 
-func (g *growth) change(hash uint64, bytes int) {
-	a, b := g.counters(hash)
-	a.Add(int64(bytes))
-	b.Add(int64(bytes))
-	g.total.Add(int64(bytes))
+func (g *growth) change(k keyGrowth, sign int64) {
+	a, b := g.counters(k.hash, k.isAlias)
+	a.Add(sign * int64(k.bytes))
+	b.Add(sign * int64(k.bytes))
+	g.total.Add(sign * int64(k.bytes))
 }
 
 func (g *growth) addOverdraft(bytes int) {

@@ -29,6 +29,8 @@ type wait struct {
 	warned   bool   // the log has said that this client does not read
 	// forMapUntil is when its wait for the map ends, or zero if it has not waited. See maptrust.go.
 	forMapUntil time.Duration
+	// forGrowth, unless zero, is the total of the growth in flight that it waits to see change. See growth.go.
+	forGrowth int64
 }
 
 // Readable tells c that input has arrived.
@@ -53,7 +55,7 @@ func (c *Conn) read() {
 // mayRead reports whether c may go on to its next command, whatever that is.
 func (c *Conn) mayRead() bool {
 	return c.hasTime() && !c.service.awaitsMemory() && c.watches.awaited == nil && !c.awaitsVerdicts() && !c.awaitsMap() && !c.awaitsWrites() &&
-		(c.unread() < maxUnread || c.deadlock.found)
+		!c.awaitsGrowth() && (c.unread() < maxUnread || c.deadlock.found)
 }
 
 // pause stops c's input until ResumeWaiting finds that it has room.

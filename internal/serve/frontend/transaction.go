@@ -213,10 +213,10 @@ func (c *Conn) redirectTransaction(call *resp.Call) {
 func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	s, t, guard := c.service, c.transaction, c.watches.guard()
 	t.watched = len(guard.Keys) > 0
-	weight := t.weigh(s, &guard)
+	weight := t.weigh(s, &guard, afterAll)
 	if s.isTooRough(weight) {
 		s.visit()
-		weight = t.weigh(s, &guard)
+		weight = t.weigh(s, &guard, afterAll)
 	}
 	switch {
 	case weight == 0:
@@ -224,6 +224,8 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 		e.Array(len(t.queue))
 		t.sendReady(e)
 		return answered
+	case weight > maxTransactionWeight && t.weigh(s, &guard, afterNone) <= maxTransactionWeight:
+		return c.awaitGrowth()
 	case weight > maxTransactionWeight:
 		call.Fail("EXECABORT " + tooHeavy)
 		return answered
@@ -288,16 +290,20 @@ func (t *transaction) bytesAfterExec() int {
 
 // weigh returns zero if the transaction has nothing for the voter. A record
 // counts at the size that the commands before may have given it.
-func (t *transaction) weigh(s *Service, guard *session.Op) (weight int) {
+func (t *transaction) weigh(s *Service, guard *session.Op, o outlook) (weight int) {
+	before := s.storedBytes
+	if o == afterAll {
+		before = s.recordBytes
+	}
 	if t.watched {
-		weight = guard.Weight(s.recordBytes)
+		weight = guard.Weight(before)
 	}
 	grown := map[string]int{}
-	recordBytes := func(key []byte) int { return min(s.recordBytes(key)+grown[string(key)], session.MaxRecord) }
+	recordBytes := func(key []byte) int { return min(before(key)+grown[string(key)], session.MaxRecord) }
 	for _, q := range t.queue {
 		if q.call != nil && weight <= maxTransactionWeight {
-			weight += s.weigh(q.call, recordBytes)
-			q.call.Op.Growth(func(key []byte, bytes int) { grown[string(key)] += bytes })
+			weight += s.weigh(q.call, recordBytes, o)
+			q.call.Op.Growth(func(name []byte, bytes int, _ bool) { grown[string(name)] += bytes })
 		}
 	}
 	return weight

@@ -85,32 +85,32 @@ func (op *Op) verbWeight(recordBytes int) int {
 	return weight
 }
 
-// Growth calls grow with how many bytes the op may add to each record. It leaves
+// Growth calls grow with how many bytes the op may add to the record that each key, or alias, leads to. It leaves
 // out a small write that replaces what it names, since no number of those make a
 // record much larger.
-func (op *Op) Growth(grow func(key []byte, bytes int)) {
+func (op *Op) Growth(grow func(name []byte, bytes int, isAlias bool)) {
 	switch {
 	case op.Kind == SetMany:
 		for pair := range slices.Chunk(op.Keys, 2) {
 			if size := len(pair[0]) + len(pair[1]); size > smallRecord {
-				grow(pair[0], size)
+				grow(pair[0], size, false)
 			}
 		}
 	case op.Kind == Atomic:
 		for _, part := range op.Parts() {
 			if size := part.growth(); size > 0 {
-				grow(part.Key, size)
+				grow(part.Key, size, false)
 			}
 			for l := range part.Labels.All() {
 				if l.Inherited {
-					grow(l.Name, MaxRecord) // nobody can tell yet which record a Get for the alias will find
+					grow(l.Name, MaxRecord, true) // nobody can tell yet which record a Get for the alias will find
 				}
 			}
 		}
 	case !op.Kind.Writes() || len(op.Keys) > 0:
 	default:
 		if size := op.growth(); size > 0 {
-			grow(op.Key, size)
+			grow(op.Key, size, false)
 		}
 	}
 }
