@@ -111,7 +111,8 @@ func (l *leader) logDate() {
 		return
 	}
 	l.dating.pending, l.dating.next = true, l.clock.Now+session.ShortestPeriod
-	l.logChore(session.DateOp(l.expiryDate()), func() { l.dating.pending = false })
+	// No waiting command may overtake it, or after an outage that would find sessions whose instant has long passed.
+	l.queue.pushFirst(l.newChore(session.DateOp(l.expiryDate()), func() { l.dating.pending = false }))
 }
 
 // reckon tells the store the date, if clocks that were ahead have left it some births to hold or to release (session/held.go).
@@ -125,10 +126,12 @@ func (l *leader) reckon() {
 	}
 }
 
-func (l *leader) logChore(op *session.Op, done func()) {
+func (l *leader) logChore(op *session.Op, done func()) { l.queue.push(l.newChore(op, done)) }
+
+func (l *leader) newChore(op *session.Op, done func()) *Request {
 	r := NewRequest(op, func(*session.Result, *Refusal) { done() })
 	r.Chore, r.deadline = true, l.clock.WaitForLeader()
-	l.queue.push(r)
+	return r
 }
 
 func (l *leader) logTime() time.Duration { return l.clock.Now - l.epoch }
