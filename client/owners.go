@@ -21,11 +21,19 @@ type Fencing struct {
 	TTL time.Duration
 }
 
+const (
+	// fencingsAtOnce is enough that groups which wait for their consumers leave the owner free in no other.
+	fencingsAtOnce = 1024
+	// consumersPause follows a step for which a group's consumers had no room.
+	consumersPause = 50 * time.Millisecond
+)
+
 // FenceOwner shuts an owner out of every group, and has each group hand the owner's sessions to the heirs.
 // Once it has returned nil, the owner's creates, handovers to it, and other writes to its sessions fail with ErrFenced.
 // Only a handover to another owner still works. A session that has left it then refuses any other write that does not name its
 // present owner, so the heirs must set [Options.Owner] or use [Store.As].
-// Heirs learn of their sessions from [HandedOver] events, or from [Client.List].
+// Heirs learn of their sessions from [HandedOver] events, or from [Client.List]. If those events would overflow
+// a group's buffer, the handovers go at the pace of the consumers that are working. The owner is shut out at once all the same.
 //
 // It returns how many sessions it knows to have been handed over, even with an error. A group that is down does not stop the others.
 // It may be repeated, and several survivors may call it at once. The error is ErrFenced if an heir has itself been
@@ -37,16 +45,20 @@ func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (han
 	}
 	var w fleetWrite
 	var count atomic.Int64
-	err = c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+	err = c.inAllGroups(ctx, fencingsAtOnce, func(ctx context.Context, a anchor) error {
 		for cursor := "0"; ; {
 			reply, err := c.doAnchored(ctx, lasting, append([]any{"OWNER.FENCE", a.key, owner, "CURSOR", cursor, "ID", rand.Text()}, options...)...)
 			err = w.step(reply, err)
 			f := fieldsOf(reply, &err)
-			cursor = f.text()
+			next := f.text()
 			count.Add(f.number())
-			if err != nil || cursor == "0" {
+			if err != nil || next == "0" {
 				return err
 			}
+			if next == cursor && sleep(ctx, consumersPause) != nil {
+				return outOfTime(ctx.Err())
+			}
+			cursor = next
 		}
 	})
 	if !errors.Is(err, ErrFenced) {

@@ -39,7 +39,7 @@ type feed struct {
 	selection *selection
 	// swept is the number of the first event that the parcel being packed has not looked at.
 	swept uint64
-	// liveUntil is when its consumer counts as stopped, unless it acknowledges more. See keepLive.
+	// liveUntil is when its consumer counts as stopped, unless it acknowledges again. See pacing.go.
 	liveUntil time.Duration
 	// dropped is for [Store.TakeDropped].
 	dropped uint64
@@ -291,7 +291,7 @@ func (s *Store) acknowledge(op *Op, _ *Result) Status {
 	f := s.feedOf(op)
 	first := f.first
 	status := f.acknowledge(op, s.now)
-	if f.selection != nil && f.first > first {
+	if f.selection != nil && (f.first > first || s.level >= WaitingTakeOversLevel) {
 		s.keepLive(f)
 	}
 	return status

@@ -21,8 +21,6 @@ const (
 
 	// lookWeight is the weight of reading a session's owner.
 	lookWeight = 128
-	// From this feature level a step hands over one session while its events are about to outrun a consumer.
-	pacedTakeOversLevel = 6
 	// replayShare turns that weight into the nanoseconds that a replay takes. Counted whole, each take-over would bring on a snapshot.
 	replayShare = 8
 	// ownerFenceBytes is what a fence costs beyond its owner and prefix.
@@ -211,14 +209,17 @@ func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (curs
 	if s.level < AllowancesLevel {
 		allowed = fixedTakeOverWork
 	}
-	paced := s.level >= pacedTakeOversLevel && s.selective.isOutrun(s.eventBuffer(), s.now)
+	singly := s.handsOverSingly()
 	var saved Result
 	p, more := t.used.next(from)
-	for ; more && work < allowed && !(paced && count > 0); p, more = t.used.next(p + 1) {
+	for ; more && work < allowed && !(singly && count > 0); p, more = t.used.next(p + 1) {
 		e, hashSlot, size := entry{row: p, found: true}, t.hashSlot(p), len(t.at(p))
 		e.parse(t.at(p))
 		work += lookWeight
 		if bytes.Equal(e.owner, owner) && hasAnyPrefix(e.key, prefixes) && !e.expired(s.now) && s.moves.servesHashSlot(hashSlot) {
+			if p > 0 && s.mustAwaitConsumers(&e.record, size) { // a cursor of zero would mean the end
+				break
+			}
 			e.owner, e.fence = heirs[hashSlot%len(heirs)], 0
 			s.markBequeathed(&e)
 			s.save(&e, &saved)

@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"slices"
-	"time"
 )
 
 // The event buffer is the budget of all the feeds that have a selection. The default one is apart from
@@ -90,6 +89,9 @@ func (sv *selective) prune(f *feed) {
 // eventTime stands for the instant of an event in its record, whose TTL is then right in any group, and at any later time.
 const eventTime = 1
 
+// eventHeaderBytes is room for an encoded Event, apart from its name.
+const eventHeaderBytes = 24
+
 // announce adds an event about the session at a row to the feeds that want it.
 func (s *Store) announce(event Event, p row) {
 	if len(s.selective.feeds) == 0 || s.restoration.Closed {
@@ -107,8 +109,7 @@ func (s *Store) announce(event Event, p row) {
 		}
 		form := &forms[bit(f.selection.values)]
 		if *form == nil {
-			const headerBytes = 24
-			shown, size := r, headerBytes+len(event.Name)+len(s.sessions.at(p))
+			shown, size := r, eventHeaderBytes+len(event.Name)+len(s.sessions.at(p))
 			if r.deadline != 0 {
 				shown.deadline = eventTime + max(r.deadline-s.now, 0)
 			}
@@ -149,21 +150,6 @@ func (sv *selective) bytes() (n int64) {
 
 // SelectedBytes returns how much of the event buffer is in use.
 func (s *Store) SelectedBytes() int64 { return s.selective.bytes() }
-
-// keepLive follows a consumer's progress, and the first event for one that had read all.
-func (s *Store) keepLive(f *feed) {
-	if s.level >= pacedTakeOversLevel {
-		f.liveUntil = s.now + 2*time.Second
-	}
-}
-
-// isOutrun reports whether most of the budget is in use, and a consumer that is reading is among the next to lose events.
-func (sv *selective) isOutrun(budget int64, now time.Duration) bool {
-	most := budget * 3 / 4
-	return sv.bytes() > most && slices.ContainsFunc(sv.feeds, func(f *feed) bool {
-		return f.bytes > most/int64(len(sv.feeds)) && now < f.liveUntil
-	})
-}
 
 // enforceBudget drops the oldest events of whichever consumer has most, so one that keeps up loses none to one that does not.
 func (sv *selective) enforceBudget(budget int64) {
