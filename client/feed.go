@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,7 +39,8 @@ type reader struct {
 	concurrent   bool
 	subscribes   bool // where a group lacks the consumer
 	poll         time.Duration
-	turn         sync.Mutex // held while one of its functions runs, unless it is concurrent
+	progressed   atomic.Int64 // the reading of clock when one of its functions last began
+	turn         sync.Mutex   // held while one of its functions runs, unless it is concurrent
 }
 
 // consume follows a feed in each group.
@@ -178,7 +180,10 @@ func (f *feed) handlePage(ctx context.Context) error {
 		return err
 	}
 	began := clock()
-	if err := f.deliver(ctx, missed, events); err != nil {
+	stopSigns := f.giveSignsOfLife(ctx)
+	err = f.deliver(ctx, missed, events)
+	stopSigns()
+	if err != nil {
 		f.failed = true
 		return err
 	}
@@ -189,6 +194,30 @@ func (f *feed) handlePage(ctx context.Context) error {
 	_, err = f.command(ctx, minor, ".ACK", cursor)
 	f.acknowledged = cursor
 	return err
+}
+
+const (
+	signEvery = 2 * time.Second
+	// A take-over waits for a consumer of selected events, whose handler may in turn be waiting for the take-over.
+	// So such a consumer counts as stopped once one call of its handler has lasted for longestHandling.
+	longestHandling = 15 * time.Second
+)
+
+// giveSignsOfLife keeps the consumer active in its group while a page waits for its turn or is handled, by acknowledging nothing.
+func (f *feed) giveSignsOfLife(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	first := time.AfterFunc(signEvery, func() {
+		for ctx.Err() == nil {
+			if f.family == allExpiries || clock()-time.Duration(f.progressed.Load()) < longestHandling {
+				_, _ = f.command(ctx, minor, ".ACK", "0") // the page's own acknowledgement will meet any error again
+			}
+			_ = sleep(ctx, signEvery)
+		}
+	})
+	return func() {
+		first.Stop()
+		cancel()
+	}
 }
 
 // command outlasts any outage, since all of a feed's may be repeated for ever.
@@ -210,6 +239,7 @@ func (f *feed) deliver(ctx context.Context, missed int64, events *fields) error 
 		defer f.turn.Unlock()
 	}
 	if missed > 0 {
+		f.progressed.Store(int64(clock()))
 		if f.missed == nil {
 			return fmt.Errorf("%w: %d in group %d; set the consumer's Missed to repair that and go on",
 				ErrMissed, missed, f.group)
@@ -219,6 +249,7 @@ func (f *feed) deliver(ctx context.Context, missed int64, events *fields) error 
 		}
 	}
 	for events.more() && ctx.Err() == nil {
+		f.progressed.Store(int64(clock()))
 		if err := f.handle(ctx, events); err != nil {
 			return err
 		}
