@@ -35,9 +35,22 @@ func (t *terms) isWithdrawn() bool {
 // beginnings are those of the commands that have PriorityNew unless they claim another.
 var beginnings = [...][]byte{appendBulk(nil, "SESSION.CREATE"), appendBulk(nil, "ALIAS.RESERVE"), appendBulk(nil, "LOOKUP.RESERVE"), appendBulk(nil, "POOL.TAKE")}
 
+// readingAt returns what clock will show at a deadline, or zero unless that is before a limit.
+// A deadline that is only a time of day goes by the wall clock as it is now, which may have been set since the epoch.
+func readingAt(deadline time.Time, limit time.Duration, now func() time.Time) time.Duration {
+	from := epoch
+	if deadline == deadline.Round(0) { // it has no monotonic reading
+		from = now()
+	}
+	if passed, left := from.Sub(epoch), deadline.Sub(from); left < limit-passed {
+		return passed + left
+	}
+	return 0
+}
+
 func (c *Client) termsOf(ctx context.Context, call *call) (t terms) {
-	if ends, has := ctx.Deadline(); has && ends.Sub(epoch) < call.expires {
-		t.until = ends.Sub(epoch)
+	if ends, has := ctx.Deadline(); has {
+		t.until = readingAt(ends, call.expires, time.Now)
 	}
 	t.claimed, _ = ctx.Value(priorityKey{}).(Priority)
 	t.losses, _ = ctx.Value(lossesKey{}).(*uint64)
