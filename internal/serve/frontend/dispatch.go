@@ -25,6 +25,12 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	if cmd == nil {
 		cmd = c.service.commands[string(call.Upper(words[0]))]
 	}
+	if c.mayBeDefault {
+		admitted := c.logInLate(cmd)
+		if !admitted {
+			return answered
+		}
+	}
 	if cmd != nil && cmd.rules&wraps != 0 {
 		cmd, words = c.unwrap(cmd, call, words)
 	}

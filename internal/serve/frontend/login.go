@@ -29,6 +29,9 @@ type login struct {
 	// repairs means that it has sent CLIENT REPAIR. See recoveries.go.
 	repairs bool
 
+	// mayBeDefault means that it needs no password, but came when the default user had no room. It may yet name another, as a sweeper does.
+	mayBeDefault bool
+
 	// These bound a connection that has not authenticated. Even an empty command counts.
 	opened             time.Duration
 	commandsBeforeAuth int
@@ -83,8 +86,10 @@ func (c *Conn) logInAtOnce() {
 	key, shown := password.Shown(c.tlsState())
 	if shown {
 		u = s.latestUsers().Holder(key)
-	} else if !s.cfg.NeedPassword {
+	} else if !s.cfg.NeedPassword && s.hasRoomFor(users.Default) {
 		u = s.users.Find(users.Default)
+	} else {
+		c.mayBeDefault = !s.cfg.NeedPassword
 	}
 	if u != nil {
 		c.logInAs(u, key, c.hangUp)
@@ -94,6 +99,14 @@ func (c *Conn) logInAtOnce() {
 	if c.ending {
 		c.settle()
 	}
+}
+
+// logInLate is for a command that finds mayBeDefault set. It reports false if the connection has been refused.
+func (c *Conn) logInLate(cmd *command) bool {
+	if !c.authenticated() && (cmd == nil || cmd.Name != "AUTH") {
+		c.logInAs(c.service.users.Find(users.Default), users.Hash{}, c.hangUp)
+	}
+	return !c.ending
 }
 
 // latestUsers rereads the users, so that a new one can log in at once. But connections

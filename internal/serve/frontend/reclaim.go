@@ -136,6 +136,12 @@ func (s *Service) admit(c *Conn) bool {
 	return true
 }
 
+// hasRoomFor reports whether admit would take another connection of a user.
+func (s *Service) hasRoomFor(name string) bool {
+	a := s.accountOf(name).home
+	return s.visit().used[connections] < s.cfg.MaxClients || s.greediest(connections, a).used[connections] > a.used[connections]+1
+}
+
 // limitUnauthenticated drops the oldest connections that have not logged in, if they are too many, or if
 // the voter is full and their time is up. It returns when to call it again, which is no later than wake.
 func (s *Service) limitUnauthenticated(now, wake time.Duration) time.Duration {

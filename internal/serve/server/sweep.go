@@ -13,7 +13,7 @@ import (
 // sweep reclaims unused aliases whenever this voter leads, until ctx ends.
 func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
-		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, Names: s.names, Log: s.log,
+		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, OwnLogin: s.sweeperLogin, Names: s.names, Log: s.log,
 		Reservations: func() ([]int, uint64) { return s.reservations(ctx) }, Leads: s.elected,
 		Store: func(read func(*session.Store, bool)) bool { return s.readStore(ctx, read) },
 		Proof: func(group int) string { return courier.Sender(s.cfg.Group, group, s.credentials.GroupKey()) },
@@ -65,18 +65,21 @@ func (s *server) reservations(ctx context.Context) ([]int, uint64) {
 	}
 }
 
-// sweeperCredentials gives the sweeper more rights in its own group than in others,
-// so that one voter's credentials cannot list the whole fleet's aliases.
 func (s *server) sweeperCredentials(group int, host string) (config *tls.Config, login fleet.Login, err error) {
 	if s.cfg.Fleet.NeedsTLS(host) {
 		config, err = s.cfg.Fleet.DialTLS()
 	}
-	switch {
-	case !s.cfg.Fleet.NeedsPassword(host):
-	case group == s.cfg.Group:
-		login = s.credentials.SweeperLogin()
-	default:
-		login = s.credentials.VoterLogin()
+	if s.cfg.Fleet.NeedsPassword(host) {
+		login = s.sweeperLogin(group)
 	}
 	return config, login, err
+}
+
+// sweeperLogin gives the sweeper more rights in its own group than in others,
+// so that one voter's credentials cannot list the whole fleet's aliases.
+func (s *server) sweeperLogin(group int) fleet.Login {
+	if group == s.cfg.Group {
+		return s.credentials.SweeperLogin()
+	}
+	return s.credentials.VoterLogin()
 }

@@ -1,14 +1,9 @@
 package sweeper
 
 import (
-	"cmp"
 	"context"
-	"net"
 	"slices"
 	"strconv"
-
-	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/config/resolver"
 )
 
 // pipelineSize commands are sent at once, on each of at most maxConnections.
@@ -45,7 +40,7 @@ func (l *link) ask(ctx context.Context, name string, arguments ...[]byte) (reply
 func (s *sweeper) ownGroup() []byte { return strconv.AppendInt(nil, int64(s.Group), 10) }
 
 // keep makes s.kept hold a link to the present leader of each of the groups, and no other.
-func (s *sweeper) keep(groups []int) error {
+func (s *sweeper) keep(groups []int) {
 	for group, leader := range s.kept {
 		if !slices.Contains(groups, group) || leader.addr != s.Routes().Route(group).LeaderAddr() {
 			leader.close()
@@ -54,53 +49,7 @@ func (s *sweeper) keep(groups []int) error {
 	}
 	for _, group := range groups {
 		if s.kept[group] == nil {
-			leader, err := s.dial(group)
-			if err != nil {
-				return err
-			}
-			s.kept[group] = leader
+			s.kept[group] = s.dial(group)
 		}
 	}
-	return nil
-}
-
-// dial makes a link to a group's leader, which connects at its first command.
-func (s *sweeper) dial(group int) (*link, error) {
-	addr := s.Routes().Route(group).LeaderAddr()
-	config, login, err := s.Credentials(group, fleet.HostOf(addr))
-	if err != nil {
-		return nil, err
-	}
-	names, dialer := cmp.Or(s.Names, resolver.Default), net.Dialer{Timeout: timeout}
-	connect := func(ctx context.Context) (conn net.Conn, err error) {
-		if config == nil {
-			conn, err = names.Dial(ctx, dialer, addr)
-		} else {
-			conn, err = names.DialTLS(ctx, dialer, addr, config)
-		}
-		if err != nil {
-			return nil, err
-		}
-		err = s.logIn(conn, group, login)
-		if err != nil {
-			conn.Close()
-		}
-		return conn, err
-	}
-	return &link{addr: addr, connect: connect}, nil
-}
-
-func (s *sweeper) logIn(conn net.Conn, group int, login fleet.Login) error {
-	var p pipeline
-	if login.User != "" {
-		p.add("AUTH", []byte(login.User), []byte(login.Password))
-	}
-	if s.Proof != nil {
-		p.add("CLIENT", []byte("SWEEPER"), []byte(s.Proof(group))) // if that is refused, so are the revocations, but the checks need no proof
-	}
-	all, err := exchange(conn, &p)
-	if err != nil || login.User == "" {
-		return err
-	}
-	return all[0].err()
 }

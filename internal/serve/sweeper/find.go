@@ -86,10 +86,7 @@ func (s *sweeper) list(cursor uint64, chosen func(group int) bool) (_ []share, n
 func (s *sweeper) visit(ctx context.Context, group int, sh share) error {
 	leader, most := s.kept[group], maxConnections*pipelineSize
 	if leader == nil {
-		dialled, err := s.dial(group)
-		if err != nil {
-			return err
-		}
+		dialled := s.dial(group)
 		defer dialled.close()
 		leader, most = dialled, pipelineSize // on that one connection
 	}

@@ -126,6 +126,13 @@ func (l *link) send(ctx context.Context, p *pipeline) ([]reply, error) {
 
 func (l *link) take(ctx context.Context) (net.Conn, error) {
 	l.mu.Lock()
+	l.idle = slices.DeleteFunc(l.idle, func(conn net.Conn) bool {
+		outworn := isOutworn(conn)
+		if outworn {
+			conn.Close()
+		}
+		return outworn
+	})
 	if last := len(l.idle) - 1; last >= 0 {
 		defer l.mu.Unlock()
 		conn := l.idle[last]

@@ -40,10 +40,7 @@ func TestNoReplyFromAnotherGroupCanCrashASweeper(t *testing.T) {
 				Routes:      func() *routes.Map { return m },
 				Credentials: func(int, string) (*tls.Config, fleet.Login, error) { return nil, fleet.Login{User: "voter"}, nil },
 			}}
-			leader, err := s.dial(0)
-			if err != nil {
-				t.Fatal(err)
-			}
+			leader := s.dial(0)
 			s.kept, s.panel.groups = map[int]*link{0: leader}, []int{0}
 			if _, err := s.survey(t.Context(), []int{1}); err == nil {
 				t.Errorf("%.30q was accepted", reply)

@@ -3,7 +3,6 @@ package sweeper
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/bits"
@@ -109,11 +108,10 @@ func (s *sweeper) sweepPools(ctx context.Context) (listing time.Duration, _ erro
 	}
 	s.ages.saw(counter, time.Now()) // as a follower too, or each change of leader would begin the grace again
 	if !leads || len(holders) == 0 {
-		return 0, s.keep(nil)
+		s.keep(nil)
+		return 0, nil
 	}
-	if err := s.keep(append(slices.Collect(maps.Keys(holders)), s.Group)); err != nil {
-		return 0, err
-	}
+	s.keep(append(slices.Collect(maps.Keys(holders)), s.Group))
 	unused := suspects{}
 	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
 		var page []byte
@@ -189,7 +187,8 @@ func (s *sweeper) freeSuspects(ctx context.Context, batch []reservation, groups 
 	for part := range slices.Chunk(batch, pipelineSize) {
 		found, err := s.lookUp(ctx, part)
 		if err != nil {
-			return errors.Join(err, s.keep(nil))
+			s.keep(nil)
+			return err
 		}
 		for _, r := range found {
 			group := owners.OwnerOfKey(r.key)

@@ -58,6 +58,8 @@ type Config struct {
 	Leads <-chan struct{}
 	// Credentials returns what the sweeper needs at a group's leader on a host; either may be empty.
 	Credentials func(group int, host string) (*tls.Config, fleet.Login, error)
+	// OwnLogin, if it is not nil, returns the sweeper's login in a group, even if no password is needed there.
+	OwnLogin func(group int) fleet.Login
 	// Proof, if it is not nil, returns what shows a group that the sweeper is of this one.
 	Proof func(group int) string
 	// Names defaults to resolver.Default.
@@ -112,14 +114,13 @@ func (s *sweeper) step(ctx context.Context) error {
 	reserved, counter := s.Reservations()
 	if !slices.ContainsFunc(reserved, func(n int) bool { return n > 0 }) {
 		s.panel, s.planner = panel{}, planner{}
-		return s.keep(nil)
+		s.keep(nil)
+		return nil
 	}
 	now := time.Now()
 	s.ages.saw(counter, now)
 	s.panel.update(reserved, now)
-	if err := s.keep(append([]int{s.Group}, s.panel.groups...)); err != nil {
-		return err
-	}
+	s.keep(append([]int{s.Group}, s.panel.groups...))
 	found, surveyErr := s.survey(ctx, reserved)
 	extent, pays := s.planner.choose(found, now)
 	if extent == nothing {
