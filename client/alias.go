@@ -138,9 +138,6 @@ func (c *Client) reserve(ctx context.Context, r *reservation) (token string, err
 		if r.isLookup { // only if somebody has reserved that very alias by its name
 			return "", &AliasError{Alias: r.lookup.name}
 		}
-		if r.fromPool {
-			return "", &AliasError{Alias: r.alias}
-		}
 		token, err = c.evict(ctx, r)
 	}
 	if errors.Is(err, errStrayValue) { // which a session may carry from before its pool was changed
@@ -173,6 +170,8 @@ func (c *Client) evict(ctx context.Context, r *reservation) (token string, err e
 		return "", &AliasError{Alias: r.alias}
 	case err != nil:
 		return "", err
+	case r.fromPool:
+		return "", cmp.Or(c.requireFree(ctx, r.alias, holder), error(&AliasError{Alias: r.alias}))
 	}
 	receipt, err := textOf(c.do(ctx, minor, "SESSION.REVOKE", holder, r.alias, token))
 	switch {

@@ -13,7 +13,7 @@ import (
 var (
 	ErrExists   = errors.New("muster: the session exists")
 	ErrNotFound = errors.New("muster: not found")
-	// ErrFenced means that the session has passed to another owner.
+	// ErrFenced means that the session is not the writer's. As a rule it has passed to another owner, but it may have none.
 	ErrFenced = errors.New("muster: fenced")
 	// ErrConflict means that the session's version is not the one given.
 	ErrConflict = errors.New("muster: conflict")

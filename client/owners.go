@@ -36,8 +36,9 @@ const (
 // a group's buffer, the handovers go at the pace of the consumers that are working. The owner is shut out at once all the same.
 //
 // It returns how many sessions it knows to have been handed over, even with an error. A group that is down does not stop the others.
-// It may be repeated, and several survivors may call it at once. The error is ErrFenced if an heir has itself been
-// fenced, and otherwise ErrUnknown if only part of the work was done.
+// It may be repeated, and several survivors may call it at once. Each should be among the heirs that it names, so that one which
+// has been fenced itself can fence no other. The error is ErrFenced if an heir has itself been fenced, and otherwise
+// ErrUnknown if only part of the work was done.
 func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (handedOver int, err error) {
 	options := []any{"PREFIX", how.Prefix, "TTL", milliseconds(cmp.Or(how.TTL, Forever))}
 	for _, heir := range how.Heirs {

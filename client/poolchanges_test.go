@@ -62,3 +62,22 @@ func TestABatchNamesAValueThatIsInQuarantine(t *testing.T) {
 		}
 	}
 }
+
+func TestATransactionPassesAValueOnByTheOptionOfItsTake(t *testing.T) {
+	t.Parallel()
+	c, ctx, name := connect(), t.Context(), "{"+rand.Text()+"}"
+	defer c.Close()
+	pool, sessions := c.Pool(rand.Text()), client.Bytes(c)
+	require.NoError(t, pool.Create(ctx, "1", "2", time.Hour))
+	value, anothers := must(pool.Take(ctx, name+"a")), must(pool.Take(ctx, name+"c"))
+	tx := sessions.Transaction()
+	tx.Delete(name+"a", must(sessions.Create(ctx, name+"a", "smf", nil, value.Option())).Fence)
+	tx.Create(name+"b", "smf", nil, value.Option())
+	must(tx.Commit(ctx))
+	if heir := must(sessions.Lookup(ctx, value.Alias)); heir.Key != name+"b" {
+		t.Errorf("the value leads to %s", heir.Key)
+	}
+	if _, err := sessions.Create(ctx, name+"d", "smf", nil, anothers.Option()); !errors.Is(err, client.ErrAliasTaken) {
+		t.Errorf("a value that was taken for another key gives %v", err)
+	}
+}

@@ -25,7 +25,7 @@ const (
 //
 // It returns the sessions that it handed over, with their new fences, even
 // with an error; a group that is down does not stop the others. Each is as its handover left it, or
-// has only its key, owner and stamp if the rest could no longer be read. The error is
+// has only its key, owner and stamp if the rest could no longer be read. An error speaks only of the other sessions. It is
 // ErrFenced if a session stays with its owner because its heir has been fenced.
 //
 // It does not fence a Create. For an owner that has failed, [Client.FenceOwner] does that, and is much faster.

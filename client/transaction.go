@@ -12,8 +12,8 @@ import (
 
 // A Transaction is several writes that all take effect at one instant, or none
 // does. Each but a counter must be to a key of its own, and the keys must share a hash slot, as
-// they do if they have the same {hash tag}. It may have about 200 writes, with
-// 1 MiB of values in all. One write may take an [Alias] from a session that another
+// they do if they have the same {hash tag}. It may have 1 MiB of values, and 1,024 words in all, which is
+// about 200 writes with no options, or 145 with [Options.Owner]. One write may take an [Alias] from a session that another
 // deletes or gives [Unalias]. The alias then passes at that instant, and is never free.
 //
 // Its methods are like those of [Store], but only collect the writes until

@@ -149,7 +149,7 @@ var TooManyLabels = Failure(fmt.Sprintf("ERR a session may have %d tags and alia
 var failures = map[session.Status]Failure{
 	session.Exists:   "EXISTS a session has this key already",
 	session.NotFound: "NOTFOUND no session has this key",
-	session.Fenced: "FENCED the session has an owner and a fence that this write does not hold, or the whole owner has been fenced: " +
+	session.Fenced: "FENCED the write does not have the session's owner and fence, or the whole owner has been fenced: " +
 		"stop acting for it, or read it and hand it over. If it has come from a fenced owner, its heir must give IFOWNER",
 	session.Conflict: "CONFLICT the session has another version: read it again",
 	session.Revoked: "REVOKED an alias's token is too old or cannot be verified, or no other write gives up an alias to inherit: " +
