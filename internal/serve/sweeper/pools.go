@@ -28,7 +28,9 @@ const (
 	// maxPages is more than any group's listing has.
 	maxPages = 1 << 17
 	// suspectsAtOnce are looked up together.
-	suspectsAtOnce = 8 * pipelineSize
+	suspectsAtOnce = maxConnections * pipelineSize
+	// One pipeline at a time frees about 30,000 a second, and keeps other clients' writes waiting least. Beyond manySuspects that is too slow.
+	manySuspects = 1 << 17
 )
 
 // suspects are the values that may be unused: for each space, bitmaps of 64 numbers.
@@ -55,19 +57,33 @@ func (su suspects) strike(page []byte) error {
 	})
 }
 
+// stride returns how many to look up, or have one group revoke, at once.
+func (su suspects) stride() int {
+	count := 0
+	for _, bitmaps := range su {
+		for _, bitmap := range bitmaps {
+			count += bits.OnesCount64(bitmap)
+		}
+	}
+	if count > manySuspects {
+		return suspectsAtOnce
+	}
+	return pipelineSize
+}
+
 // batches yields them, with only their aliases set.
 func (su suspects) batches(yield func([]reservation) bool) {
 	var batch []reservation
 	for space, bitmaps := range su {
 		for block, bitmap := range bitmaps {
-			for ; bitmap != 0; bitmap &= bitmap - 1 {
-				batch = append(batch, reservation{alias: []byte(space.Alias(block*64 + uint64(bits.TrailingZeros64(bitmap))))})
-			}
-			if len(batch) >= suspectsAtOnce {
+			if len(batch)+bits.OnesCount64(bitmap) > suspectsAtOnce {
 				if !yield(batch) {
 					return
 				}
 				batch = nil
+			}
+			for ; bitmap != 0; bitmap &= bitmap - 1 {
+				batch = append(batch, reservation{alias: []byte(space.Alias(block*64 + uint64(bits.TrailingZeros64(bitmap))))})
 			}
 		}
 	}
@@ -125,11 +141,12 @@ func (s *sweeper) sweepPools(ctx context.Context) (listing time.Duration, _ erro
 	}
 	failure := s.strikeCarried(ctx, unused, holders)
 	listing = time.Since(began)
+	atOnce := unused.stride()
 	for batch := range unused.batches {
 		if ctx.Err() != nil || s.kept[s.Group] == nil {
 			break
 		}
-		failure = cmp.Or(failure, s.freeSuspects(ctx, batch, holders))
+		failure = cmp.Or(failure, s.freeSuspects(ctx, batch, holders, atOnce))
 	}
 	return listing, failure
 }
@@ -182,20 +199,24 @@ func (s *sweeper) inEach(groups map[int]bool, step func(group int) error) error 
 }
 
 // freeSuspects frees those that are unused and past their grace, if they are for the sessions of some groups.
-func (s *sweeper) freeSuspects(ctx context.Context, batch []reservation, groups map[int]bool) error {
+func (s *sweeper) freeSuspects(ctx context.Context, batch []reservation, groups map[int]bool, atOnce int) error {
+	var mu sync.Mutex
 	owners, byGroup := s.Routes().Keyspace, map[int][]reservation{}
-	for part := range slices.Chunk(batch, pipelineSize) {
+	err := s.inWaves(ctx, batch, atOnce, func(part []reservation) error {
 		found, err := s.lookUp(ctx, part)
-		if err != nil {
-			s.keep(nil)
-			return err
-		}
+		mu.Lock()
+		defer mu.Unlock()
 		for _, r := range found {
 			group := owners.OwnerOfKey(r.key)
 			byGroup[group] = append(byGroup[group], r)
 		}
+		return err
+	})
+	if err != nil {
+		s.keep(nil)
+		return err
 	}
 	return s.inEach(groups, func(group int) error {
-		return s.inWaves(ctx, byGroup[group], pipelineSize, func(part []reservation) error { return s.free(ctx, s.kept[group], part) })
+		return s.inWaves(ctx, byGroup[group], atOnce, func(part []reservation) error { return s.free(ctx, s.kept[group], part) })
 	})
 }

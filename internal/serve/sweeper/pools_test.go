@@ -1,0 +1,63 @@
+package sweeper
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/session"
+)
+
+// A crowdedLeader answers each pipeline of look-ups, revocations or releases only once maxConnections of that kind have come.
+type crowdedLeader struct {
+	net.Conn
+	waves   map[string]*sync.WaitGroup
+	replies *strings.Reader
+}
+
+func (l *crowdedLeader) Write(commands []byte) (int, error) {
+	for name, answer := range map[string]string{"ALIAS.GET": "*2\r\n$1\r\nk\r\n$1\r\n0\r\n", "SESSION.REVOKE": "$1\r\nr\r\n", "ALIAS.RELEASE": ":1\r\n"} {
+		if count := strings.Count(string(commands), name); count > 0 {
+			l.replies = strings.NewReader(strings.Repeat(answer, count))
+			l.waves[name].Done()
+			l.waves[name].Wait()
+		}
+	}
+	return len(commands), nil
+}
+
+func (l *crowdedLeader) Read(buf []byte) (int, error) { return l.replies.Read(buf) }
+
+func TestASweepThatIsFarBehindFreesAPoolsValuesOnAllItsConnections(t *testing.T) {
+	const space = session.PoolSpace("\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00p{p}")
+	unused := suspects{space: {0: 1}}
+	if atOnce := unused.stride(); atOnce != pipelineSize {
+		t.Errorf("a few values are freed %d at a time", atOnce)
+	}
+	for block := range uint64(2 * manySuspects / 64) {
+		unused[space][block] = 1<<64 - 1
+	}
+	if atOnce := unused.stride(); atOnce != maxConnections*pipelineSize {
+		t.Fatalf("many values are freed %d at a time", atOnce)
+	}
+	waves := map[string]*sync.WaitGroup{"ALIAS.GET": {}, "SESSION.REVOKE": {}, "ALIAS.RELEASE": {}}
+	for _, wave := range waves {
+		wave.Add(maxConnections)
+	}
+	m := routes.NewMap([]routes.Route{{Members: [fleet.Slots]string{"leader:1"}}})
+	s := newSweeper(Config{Routes: func() *routes.Map { return m }})
+	s.kept[0] = &link{connect: func(context.Context) (net.Conn, error) {
+		idle, _ := net.Pipe()
+		return &crowdedLeader{Conn: idle, waves: waves}, nil
+	}}
+	for batch := range unused.batches {
+		if err := s.freeSuspects(t.Context(), batch, map[int]bool{0: true}, unused.stride()); err != nil {
+			t.Error(err)
+		}
+		break
+	}
+}
