@@ -26,7 +26,7 @@ func (c *resizeCmd) useAddedWitnesses(ctx context.Context, f *fleet.Config) (*fl
 	err := upkeep.FormAddedWitnesses(ctx, mover)
 	if err == nil && onKubernetes(f) {
 		err = fmt.Errorf("the new witnesses serve, and only the folder outside the cluster can give them groups. There, run "+
-			"`muster resize --groups %d --files-only --confirm %s`", f.Groups, formedCode(f))
+			"`muster resize --groups %d --files-only --confirm %s`", f.Groups, usingWitnesses(f).code(time.Now()))
 	}
 	if err != nil && needed {
 		return nil, err

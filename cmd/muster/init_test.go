@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -200,7 +201,7 @@ func TestWitnessesOnKubernetesAreWidenedOnlyWithThePodsCode(t *testing.T) {
 	require.NoError(t, err)
 	c := widenCmd{fleetFlag: fleetFlag{Dir: f.Dir}}
 	require.NoError(t, rig.Says(fmt.Sprint(c.widenPods(t.Context(), f)), "exec operator-0 -- muster widen"))
-	c.Confirm = stepCode(f.Name, " widen")
+	c.Confirm = widening(f).code(time.Now())
 	require.NoError(t, c.widenPods(t.Context(), f))
 	wide, err := fleet.Load(f.Dir)
 	require.NoError(t, err)

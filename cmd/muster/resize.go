@@ -265,7 +265,7 @@ func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, plan *moves.
 			return err
 		}
 		fmt.Printf("The groups from %d on are empty. In the folder outside the cluster, run\n  muster resize --groups %[1]d --files-only --confirm %s\n",
-			next.Groups, resizeCode(f, next))
+			next.Groups, retiring(f, next).code(time.Now()))
 		return nil
 	}
 	fmt.Printf("The groups from %d on are empty, and go on redirecting clients for %v.\n", next.Groups, c.Linger)

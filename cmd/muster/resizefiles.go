@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,13 +30,18 @@ func (c *resizeCmd) writeFiles(f, next *fleet.Config) error {
 	namespace, onKubernetes := kube.Namespace(f)
 	inPod := fmt.Sprintf("kubectl -n %s exec operator-0 -- muster resize --groups %d", namespace, c.Groups)
 	givesGroups := next.Groups == f.Groups && f.FormedWitnesses > 0 && c.Confirm != ""
-	switch {
-	case !onKubernetes:
+	if !onKubernetes {
 		return errors.New("--files-only is for a fleet on Kubernetes: leave it out")
-	case next.Groups < f.Groups && c.Confirm != resizeCode(f, next):
-		return fmt.Errorf("groups must be empty before they are retired. Run this first, and then the command that it prints:\n  %s", inPod)
-	case givesGroups && c.Confirm != formedCode(f):
-		return fmt.Errorf("the new witnesses must serve before they get groups. Run this first, and then the command that it prints:\n  %s", inPod)
+	} else if next.Groups < f.Groups {
+		if err := retiring(f, next).take(f, c.Confirm, c.DryRun); err != nil {
+			return fmt.Errorf("groups must be empty before they are retired, and %w. Run this first, and then the command that it prints:\n  %s", err, inPod)
+		}
+	} else if givesGroups {
+		if err := usingWitnesses(f).take(f, c.Confirm, c.DryRun); err != nil {
+			return fmt.Errorf("the new witnesses must serve before they get groups, and %w. Run this first, and then the command that it prints:\n  %s", err, inPod)
+		}
+	}
+	switch {
 	case c.DryRun:
 		fmt.Printf("This would change %s from %s to %d. Nothing has been changed.\n", f.Dir, admin.Count(f.Groups, "group"), c.Groups)
 		return nil
@@ -55,16 +59,4 @@ func (c *resizeCmd) writeFiles(f, next *fleet.Config) error {
 		fmt.Printf("  kubectl -n %s rollout status statefulset/operator\n  %s\n", namespace, inPod)
 	}
 	return nil
-}
-
-// resizeCode shows that the groups to retire are empty.
-func resizeCode(f, next *fleet.Config) string { return stepCode(f.Name, f.Groups, next.Groups) }
-
-// formedCode shows that all the witnesses serve.
-func formedCode(f *fleet.Config) string { return stepCode(f.Name, " witnesses ", len(f.WitnessVoters)) }
-
-// stepCode carries the word of the operator's pod to the folder outside the cluster, which reaches no voter. It guards against a slip, and is no secret.
-func stepCode(facts ...any) string {
-	sum := sha256.Sum256(fmt.Append(nil, facts...))
-	return fmt.Sprintf("%x", sum[:4])
 }

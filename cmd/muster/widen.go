@@ -107,15 +107,15 @@ func (c *widenCmd) inviteAgain(f *fleet.Config) error {
 // widenPods checks the fleet if this is the operator's pod, and otherwise changes the files. Only the pod reaches the voters.
 func (c *widenCmd) widenPods(ctx context.Context, f *fleet.Config) error {
 	namespace, _ := kube.Namespace(f)
-	code, inPod := stepCode(f.Name, " widen"), fmt.Sprintf("kubectl -n %s exec operator-0 -- muster widen", namespace)
+	inPod := fmt.Sprintf("kubectl -n %s exec operator-0 -- muster widen", namespace)
 	if !f.HasAuthority() {
 		if err := upkeep.CheckMayWiden(ctx, admin.NewClient(f)); err != nil {
 			return err
 		}
-		fmt.Printf("The witnesses can be widened. Give them a sixth node, and in the folder outside the cluster, run\n  muster widen --confirm %s\n", code)
+		fmt.Printf("The witnesses can be widened. Give them a sixth node, and in the folder outside the cluster, run\n  muster widen --confirm %s\n", widening(f).code(time.Now()))
 		return nil
-	} else if c.Confirm != code {
-		return fmt.Errorf("the fleet must be checked from inside the cluster. Run this first, and then the command that it prints:\n  %s", inPod)
+	} else if err := widening(f).take(f, c.Confirm, c.DryRun); err != nil {
+		return fmt.Errorf("the fleet must pass a check from inside the cluster, and %w. Run this first, and then the command that it prints:\n  %s", err, inPod)
 	}
 	var sixths []string
 	for _, row := range kube.MoreWitnessAddresses(f.WitnessVoters, 0, roster.Six, namespace, f.BasePort()) {

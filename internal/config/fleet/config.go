@@ -21,6 +21,7 @@
 //	lock                        held by a command that changes the fleet
 //	formed                      the groups that have been formed
 //	served/gG                   a group of which a voter has run from this folder
+//	confirmed                   for Kubernetes, the time of the last code that was taken
 //	gone                        dead hosts whose removal is unfinished
 //	logs/gG-sS.log              one voter's output, under muster up
 //	data/gG-sS/                 one voter's storage, by default
