@@ -27,6 +27,8 @@ const (
 	ElectionPatience = LookTimeout / 2
 	// A gentle look at more than gentleAtOnce groups starts on one each gentleGap, or on as many as will take it gentleTime.
 	gentleAtOnce, gentleGap, gentleTime = 5, 30 * time.Millisecond, 3 * time.Second
+	// lookAtOnce bounds the groups whose answers keep the command busy. One that is only being waited for makes way after a tick.
+	lookAtOnce = 16
 	// maxAddresses bounds the search for one group's processes.
 	maxAddresses = 128
 )
@@ -46,8 +48,8 @@ func (a Answer) detour() int {
 	return 0
 }
 
-// Look asks the processes of some groups about themselves, all at once. Groups do not wait for each other,
-// and every question is asked as soon as its address is known, so frozen voters cost one LookTime.
+// Look asks the processes of some groups about themselves, as fast as this process can. Groups do not wait for each other's
+// voters, and every question is asked as soon as its address is known, so frozen voters cost one LookTime.
 func (c *Client) Look(ctx context.Context, numbers ...int) []*Group {
 	return c.LookInTurn(ctx, 0, numbers)
 }
@@ -68,10 +70,17 @@ func (c *Client) LookGently(ctx context.Context, numbers []int) []*Group {
 func (c *Client) LookInTurn(ctx context.Context, gap time.Duration, numbers []int) []*Group {
 	groups := make([]*Group, len(numbers))
 	revoked := c.Config.RevokedHosts()
+	ctx, stop := withStopwatch(ctx)
+	defer stop()
 	var looks sync.WaitGroup
+	began, busy := time.Now(), make(chan struct{}, lookAtOnce)
 	for i, number := range numbers {
+		Pause(ctx, time.Duration(i)*gap-time.Since(began))
+		busy <- struct{}{}
+		makeWay := sync.OnceFunc(func() { <-busy })
+		afterFunc(ctx, tick, makeWay)
 		looks.Go(func() {
-			Pause(ctx, time.Duration(i)*gap)
+			defer makeWay()
 			had := LookTime(ctx)
 			g := OutlastElection(ctx, func(ctx context.Context) *Group {
 				return GroupFromAnswers(number, c.Config.Peers(number), withoutRevoked(c.search(ctx, number), revoked))
@@ -105,7 +114,7 @@ func withoutRevoked(answers []Answer, revoked []string) []Answer {
 // OutlastElection looks at a group, and again for a while if it is between two leaders.
 // Leadership may change hands at any moment, and that is no reason for a command to give up.
 func OutlastElection(ctx context.Context, look func(context.Context) *Group) *Group {
-	ctx, cancel := context.WithTimeout(ctx, LookTime(ctx))
+	ctx, cancel := withTimeout(ctx, LookTime(ctx))
 	defer cancel()
 	began := time.Now()
 	first := look(ctx)
@@ -150,7 +159,8 @@ func (c *Client) search(ctx context.Context, group int) []Answer {
 	}
 	homes := len(asked)
 	var answers []Answer
-	namesAreLate, waitForNames := time.After(NamePatience), true
+	namesAreLate, waitForNames := make(chan struct{}, 1), true
+	defer afterFunc(ctx, NamePatience, func() { namesAreLate <- struct{}{} })()
 	var located chan []string // set once other groups have been asked
 	for found, locating := false, false; len(answers) < len(asked) || locating && !found; {
 		select {
@@ -173,9 +183,21 @@ func (c *Client) search(ctx context.Context, group int) []Answer {
 		}
 		if len(answers) == len(asked) || !waitForNames {
 			ask(missing(answers))
+			ask(c.unseenHeirs(group, answers))
 		}
 	}
 	return answers
+}
+
+// unseenHeirs returns the addresses of a group's heirs, unless some answer has a roster, which names those that hold slots.
+func (c *Client) unseenHeirs(group int, answers []Answer) (addrs []string) {
+	if slices.ContainsFunc(answers, func(a Answer) bool { return a.Err == nil && a.Status.Roster != nil }) {
+		return nil
+	}
+	for _, v := range c.Config.VotersIn(group) {
+		addrs = append(addrs, c.Config.Heir(v))
+	}
+	return addrs
 }
 
 // askStatus is Status with a timeout, which is short for a lost site, or that would hold up every look.
@@ -187,7 +209,7 @@ func (c *Client) askStatus(ctx context.Context, addr string, group int) (*admina
 	} else if isLost {
 		timeout = NamePatience
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := withTimeout(ctx, timeout)
 	defer cancel()
 	s, err := c.Status(ctx, addr, group)
 	if err == nil && time.Since(began) > had/2 {
@@ -314,7 +336,7 @@ func (c *Client) Status(ctx context.Context, addr string, group int) (*adminapi.
 		GotConn:           func(httptrace.GotConnInfo) { connected.Store(true) },
 	}), addr, adminapi.StatusPath)
 	if err != nil {
-		return nil, &UnreachableError{Addr: addr, Err: err, Connected: connected.Load()}
+		return nil, &UnreachableError{Addr: addr, Err: whyEnded(ctx, err), Connected: connected.Load()}
 	}
 	if err := ReadReply(addr, response, s); err != nil {
 		return nil, err
