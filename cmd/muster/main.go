@@ -16,6 +16,7 @@ import (
 	"github.com/willabides/kongplete"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/upkeep"
 )
 
 // commands lists the subcommands. Each has a method Run(context.Context) error,
@@ -143,6 +144,6 @@ func run() error {
 	parser.FatalIfErrorf(err)
 	parser.FatalIfErrorf(refuseZeros(command))
 	parser.FatalIfErrorf(refuseEmpty(command))
-	command.BindTo(withPatience(ctx, command), (*context.Context)(nil))
+	command.BindTo(withPatience(fleet.WithHeirsGuard(ctx, upkeep.CheckHeirsIdle), command), (*context.Context)(nil))
 	return command.Run()
 }

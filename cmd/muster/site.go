@@ -108,7 +108,7 @@ func (c *siteFlags) run(
 	if ctx.Err() != nil {
 		return resume(ctx.Err())
 	} else if err == nil {
-		fmt.Println("Done.", done(layout))
+		fmt.Println("Done.", done(layout)+layout.Warning())
 	}
 	return err
 }

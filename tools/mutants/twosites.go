@@ -57,10 +57,22 @@ var twoSiteMutants = []mutant{
 		{"operate/sites/standins.go", "p.Crossing.Has(home) && ", "false && "},
 	}},
 	{"a rebalance leaves two zones uncrossed", "config/fleet.TestRebalanceCrossesAnyFleetInTwoZones", []edit{
-		{"config/fleet/relocate.go", "		p.cross()\n", ""},
+		{"config/fleet/relocate.go", "	p.cross()\n", ""},
 	}},
 	{"notes wait for a site that is marked lost", "config/fleet.TestOnlyACrossedGroupWithAFarPlaceInServiceWaitsForIt", []edit{
 		{"config/fleet/twosites.go", " && c.Sites.Of(h) != Lost", ""},
+	}},
+	{"notes do not wait for heirs", "config/fleet.TestNotesWaitForHeirsWhoseHomesAreLost", []edit{
+		{"config/fleet/heirs.go", "return append(c.Homes(v), heir)", "return c.Homes(v)"},
+	}},
+	{"a witness's majority in the first zone covers its writes", "config/fleet.TestTheLossOfASiteIsJudgedByWhereTheVotersAre", []edit{
+		{"config/fleet/placement.go", "return p[w] != nil && ", "return false && "},
+	}},
+	{"a zone returns without its lost hosts' stand-ins", "operate/sites.TestAZoneThatReturnsWithoutAHostGetsThatHostsStandIns", []edit{
+		{"operate/sites/recall.go", "if !after.isLost(s.Home) ||", "if true ||"},
+	}},
+	{"a take-over's plan has the same name in every outage", "operate/sites.TestThePlansOfTwoOutagesHaveDifferentNames", []edit{
+		{"operate/sites/takeover.go", " l.occasion(),", ""},
 	}},
 	{"an answer is held no longer for slow far disks", "TestSlowDisksInTheWestStillSaveLargeWrites", []edit{
 		{"tuning/timers/far.go", "wait.at += 3 * f.took", ""},

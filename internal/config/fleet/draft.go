@@ -96,6 +96,9 @@ func (c *Config) amend(ctx context.Context, note string, change func(*draft) err
 	if err != nil {
 		return err
 	}
+	if err := cmp.Or(d.nameHeirs(), d.guardHeirs(ctx)); err != nil {
+		return err
+	}
 	return d.commit(note)
 }
 

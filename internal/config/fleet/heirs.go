@@ -35,6 +35,14 @@ func (c *Config) HeirOn(v Voter, host string) string {
 	return ""
 }
 
+// Places returns every address at which `muster up` would run a slot's process: its homes, and then its heir's.
+func (c *Config) Places(v Voter) []string {
+	if heir := c.Heir(v); heir != "" {
+		return append(c.Homes(v), heir)
+	}
+	return c.Homes(v)
+}
+
 // AddrOn returns the address that a slot's process has on a host: its home's or its heir's there, or else its first home's.
 func (c *Config) AddrOn(v Voter, host string) string {
 	return cmp.Or(c.HomeOn(v, host), c.HeirOn(v, host), c.Addr(v.Group, v.Slot))

@@ -69,7 +69,7 @@ func Init(dir string, o Options) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c, c.create(!o.Unbundled, o.Hosts...)
+	return c, c.create(!o.Unbundled, slices.Concat(o.Hosts, o.WitnessHosts)...)
 }
 
 // Draft lays out a new fleet and checks it, without writing anything.

@@ -11,7 +11,13 @@ import (
 
 // Leadership says who should lead a witness, or a data group with these hash slots. Slots at sites that are out of
 // service come last, and those in the zones that lead its home first. Otherwise they are in the order of slotOfRank.
-func (c *Config) Leadership(group int, hashSlots []keyspace.Range) (p roster.Preference) {
+func (c *Config) Leadership(group int, hashSlots []keyspace.Range) roster.Preference {
+	return c.LeadershipAt(group, hashSlots, roster.BySlot[string]{})
+}
+
+// LeadershipAt is Leadership for a caller that knows some voters' addresses. A slot
+// that is away from its home is out of service if either place is.
+func (c *Config) LeadershipAt(group int, hashSlots []keyspace.Range, seated roster.BySlot[string]) (p roster.Preference) {
 	lead := c.KeyHomes[c.HomeOf(hashSlots)].Lead
 	if w, ok := witness.Of(group); ok {
 		lead = c.witnessLead(w)
@@ -23,10 +29,11 @@ func (c *Config) Leadership(group int, hashSlots []keyspace.Range) (p roster.Pre
 		if len(lead) == 0 && len(c.Sites) == 0 {
 			continue
 		}
-		h := c.HostAt(c.Addr(group, slot))
-		state := slices.Index([]SiteState{InService, Drained, Lost}, c.Sites.Of(h))
+		home, h := c.HostAt(c.Addr(group, slot)), c.HostAt(cmp.Or(seated[slot], c.Addr(group, slot)))
+		states := []SiteState{InService, Drained, Lost}
+		state := max(slices.Index(states, c.Sites.Of(home)), slices.Index(states, c.Sites.Of(h)))
 		distance[slot], p.Shunned[slot] = len(lead)+state, state > 0
-		if i := slices.Index(lead, h.Zone); i >= 0 && !p.Shunned[slot] {
+		if i := slices.Index(lead, cmp.Or(h.Zone, home.Zone)); i >= 0 && !p.Shunned[slot] {
 			distance[slot] = i
 		}
 	}

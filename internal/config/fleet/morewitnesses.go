@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
 // WithEnoughWitnesses returns the configuration with as many witnesses as a new fleet of its size would have.
 // If the present ones have hosts of their own, the new ones join them there, and otherwise they go on the given hosts.
+// If those are too few, they may have the present ones' hosts too.
 // They have no groups yet: see [Config.UsingWitnesses].
 func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 	hostOf := func(addr string) Host { return Host{HostOf(addr), c.ZoneOf(HostOf(addr))} }
@@ -30,10 +32,12 @@ func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 	for w, row := range c.WitnessVoters {
 		leaders[hostOf(row[slotOfRank(witness.Group(w), 0)])]++
 	}
-	if !c.WitnessesShareHosts() {
-		hosts = own
-	}
 	rows, shape := slices.Clone(c.WitnessVoters), c.Shape(witness.Group(0))
+	if x := c.Crossing(); !c.WitnessesShareHosts() {
+		hosts = own
+	} else if x.CheckLayout(witness.Group(0), hosts, own) != nil || shape == roster.Six && x.CheckSixSlots(hosts) != nil {
+		hosts = slices.Concat(hosts, slices.DeleteFunc(own, func(h Host) bool { return slices.Contains(hosts, h) }))
+	}
 	for w := len(rows); w < c.WitnessesFor(c.Groups); w++ {
 		partner = c.Crossing().over(hosts).chooseWitnessHosts(shape, nil, hosts, partner[len(partner)-w%2*shape.Slots():], voters, leaders)
 		row := make([]string, shape.Slots())

@@ -153,6 +153,9 @@ func (c *Config) Apply(ctx context.Context, o ApplyOptions) error {
 	if err == nil {
 		_, err = d.sign("apply")
 	}
+	if err == nil {
+		err = d.guardHeirs(ctx)
+	}
 	return err
 }
 

@@ -62,10 +62,7 @@ func (c *Config) Rebalance(hosts []Host) (moves []Relocation) {
 		for moved := true; moved; {
 			moved = p.moveEach(func(v Voter, to *place) bool { return !c.MayRun(p.at[v].Name, v.Group) && p.harmless(v, to) })
 		}
-		p.cross()
-		p.moveEach(func(v Voter, to *place) bool {
-			return p.harmless(v, to) && p.crowding(v, to) != p.crowding(v, p.at[v])
-		})
+		p.spread()
 		for moved := true; moved; {
 			moved = p.partPairs()
 			for _, gainOf := range []gain{p.leadersGain, p.votersGain} {
@@ -77,6 +74,22 @@ func (c *Config) Rebalance(hosts []Host) (moves []Relocation) {
 		moves = append(moves, p.moves...)
 	}
 	return moves
+}
+
+// Spread plans those of Rebalance's moves that make groups safer.
+func (c *Config) Spread(hosts []Host) (moves []Relocation) {
+	for _, p := range c.planners(hosts) {
+		p.spread()
+		moves = append(moves, p.moves...)
+	}
+	return moves
+}
+
+func (p *planner) spread() {
+	p.cross()
+	p.moveEach(func(v Voter, to *place) bool {
+		return p.harmless(v, to) && p.crowding(v, to) != p.crowding(v, p.at[v])
+	})
 }
 
 // cross gives each of two zones its share, even if a host must take a second voter for that. The preferred leaders move last.

@@ -283,8 +283,7 @@ func (cr *Credentials) Summary() CredentialSummary {
 	_, trust, _ := cr.trust.authorities.look()
 	list := cr.Users().List()
 	certificate, pair, err := cr.certificate.look()
-	digest := sha256.Sum256(slices.Concat(trust, list.Text(), pair))
-	s := CredentialSummary{Digest: hex.EncodeToString(digest[:8]), Users: list.Digest()}
+	s := CredentialSummary{Digest: credentialsDigest(trust, list.Text(), pair), Users: list.Digest()}
 	s.Expires = certificate.home.Leaf.NotAfter
 	for _, a := range parseAuthorities(trust) {
 		if a.NotAfter.Before(s.Expires) && certificate.home.Leaf.CheckSignatureFrom(a) == nil {
@@ -295,4 +294,27 @@ func (cr *Credentials) Summary() CredentialSummary {
 		s.Unusable = err.Error()
 	}
 	return s
+}
+
+func credentialsDigest(trust, userList, pair []byte) string {
+	digest := sha256.Sum256(slices.Concat(trust, userList, pair))
+	return hex.EncodeToString(digest[:8])
+}
+
+// WantedDigests returns what tells the digest that a slot's process on a host should show.
+// The folder's own files have the certificate of the slot's home, and its bundle has a stand-in's and an heir's.
+func (c *Config) WantedDigests() (func(v Voter, host string) (string, error), error) {
+	d, err := c.openDraft()
+	return func(v Voter, host string) (string, error) {
+		cr, err := c.Credentials(v.Group, v.Slot)
+		if err != nil {
+			return "", err
+		}
+		pair := d.files[onHost(host, certificatePath(v))]
+		if pair == nil || host == HostOf(c.Addr(v.Group, v.Slot)) {
+			return cr.Summary().Digest, nil
+		}
+		_, trust, _ := cr.trust.authorities.look()
+		return credentialsDigest(trust, cr.Users().List().Text(), pair), nil
+	}, err
 }

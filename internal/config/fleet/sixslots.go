@@ -61,6 +61,9 @@ func (c *Config) WithSixthSlots(added ...Host) (*Config, error) {
 		return nil, err
 	}
 	x, voters, ports := c.Crossing().over(hosts), map[Host]int{}, map[string]int{}
+	for _, h := range added { // of hosts that suit alike, these come first
+		voters[h] = -len(c.WitnessVoters)
+	}
 	for _, addr := range c.everyAddr() {
 		host, port, _ := SplitAddr(addr)
 		ports[host] = min(port, cmp.Or(ports[host], port))
@@ -84,6 +87,11 @@ func (c *Config) WithSixthSlots(added ...Host) (*Config, error) {
 		ceiling := witnessCeiling(c.BasePort())
 		voters[h], ports[h.Name] = voters[h]+1, min(cmp.Or(ports[h.Name], ceiling), ceiling)-PortsPerVoter
 		sixths = append(sixths, JoinAddr(h.Name, ports[h.Name]))
+	}
+	for _, h := range added {
+		if !slices.ContainsFunc(sixths, func(addr string) bool { return HostOf(addr) == h.Name }) {
+			return nil, fmt.Errorf("the fleet's hosts suit the sixth slots better than %s does", h.Name)
+		}
 	}
 	return c.WithSixthSlotsAt(sixths)
 }

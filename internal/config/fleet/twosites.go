@@ -91,10 +91,15 @@ func (o Options) Crossing() Crossing {
 		return Crossing{}
 	}
 	x := Crossing{o.Hosts[0].Zone, o.Hosts[slices.IndexFunc(o.Hosts, func(h Host) bool { return h.Zone != o.Hosts[0].Zone })].Zone}
-	witnessZones := zones
-	if len(o.WitnessHosts) > 0 {
-		witnessZones = Zones(o.WitnessHosts)
+	if len(o.WitnessHosts) == 0 {
+		return x.suiting(o.Hosts, o.Hosts)
 	}
+	return x.suiting(o.Hosts, o.WitnessHosts)
+}
+
+// suiting returns the crossing, or its reverse if the hosts for the groups and for the witnesses suit that better.
+func (x Crossing) suiting(hosts, witnessHosts []Host) Crossing {
+	zones, witnessZones := Zones(hosts), Zones(witnessHosts)
 	hostsLacking := func(x Crossing) []int {
 		return []int{
 			max(roster.Five.Quorum()-zones[x.First], 0) + max(Spare-zones[x.Second], 0),
@@ -116,8 +121,12 @@ func (c *Config) IsCrossed() bool {
 	return x.Exists() && !slices.ContainsFunc(c.Destinations(), func(h Host) bool { return c.MayRun(h.Name, 0) && h.Zone != "" && !x.Has(h.Zone) })
 }
 
-// crossingWith is that of a fleet whose data voters are to be spread over some hosts.
-// The first zone is the one that has more of those already, so a move towards the crossing never changes it.
+// PlannedCrossing is the one that a rebalance would give the fleet.
+func (c *Config) PlannedCrossing() Crossing { return c.crossingWith(c.Destinations()) }
+
+// crossingWith is that of a fleet whose voters are to be spread over some hosts. A zone that plays its part already keeps it.
+// Otherwise the hosts decide, and if they suit both ways, the first zone is the one that has more data voters.
+// So a move towards the crossing never changes it.
 func (c *Config) crossingWith(hosts []Host) Crossing {
 	if !c.mayCross() {
 		return Crossing{}
@@ -145,7 +154,28 @@ func (c *Config) crossingWith(hosts []Host) Crossing {
 		return Crossing{}
 	}
 	slices.SortStableFunc(zones, func(a, b string) int { return voters[b] - voters[a] })
-	return Crossing{zones[0], zones[1]}
+	x, other := Crossing{zones[0], zones[1]}, Crossing{zones[1], zones[0]}
+	if hosts == nil || c.playsPart(x) {
+		return x
+	} else if c.playsPart(other) {
+		return other
+	}
+	mayRun := func(group int) []Host {
+		return slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !c.MayRun(h.Name, group) })
+	}
+	return x.suiting(mayRun(0), mayRun(witness.Group(0)))
+}
+
+// playsPart reports whether either zone of a crossing has all the majorities that it should have, and no other.
+func (c *Config) playsPart(x Crossing) bool {
+	first, second := true, true
+	for v := range c.Everyone() {
+		if v.Slot == 0 {
+			zone, _ := c.majorityZone(v.Group)
+			first, second = first && (zone == x.First) != witness.Is(v.Group), second && (zone == x.Second) == witness.Is(v.Group)
+		}
+	}
+	return first || second
 }
 
 // mayCross is false of pods that are not pinned, since any restart may move them.
@@ -181,27 +211,41 @@ func (c *Config) crossedAt(group int) string {
 	return near
 }
 
+// nearZone is crossedAt, or "" while the operator has said that every far place of the group is lost.
+// An heir is such a place, since it may hold its slot.
+func (c *Config) nearZone(group int) string {
+	near := c.crossedAt(group)
+	if near == "" {
+		return ""
+	}
+	for v := range VotersOf(group, group+1) {
+		for _, addr := range c.Places(v) {
+			if h := c.HostAt(addr); isFarFrom(near, h) && c.Sites.Of(h) != Lost {
+				return near
+			}
+		}
+	}
+	return ""
+}
+
+func isFarFrom(near string, h Host) bool { return h.Zone != "" && h.Zone != near }
+
 // FarSite returns what tells a crossed group's far voters, for which its notes wait. It is
 // nil for any other group, and while the operator has said that all its far places are lost.
 func (c *Config) FarSite(group int) func(roster.Process) bool {
-	near := c.crossedAt(group)
+	near := c.nearZone(group)
 	if near == "" {
 		return nil
 	}
-	isFar := func(h Host) bool { return h.Zone != "" && h.Zone != near }
-	known, inService := map[string]bool{}, false
+	known := map[string]bool{}
 	for v := range VotersOf(group, group+1) {
-		for _, addr := range c.Homes(v) {
-			h := c.HostAt(addr)
-			known[addr], inService = isFar(h), inService || isFar(h) && c.Sites.Of(h) != Lost
+		for _, addr := range c.Places(v) {
+			known[addr] = isFarFrom(near, c.HostAt(addr))
 		}
 	}
-	if !inService {
-		return nil
-	}
 	return func(p roster.Process) bool {
-		far, isHome := known[p.Addr]
-		return far || !isHome && isFar(c.HostAt(p.Addr))
+		far, isListed := known[p.Addr]
+		return far || !isListed && isFarFrom(near, c.HostAt(p.Addr))
 	}
 }
 
@@ -222,16 +266,16 @@ func (c *Config) CheckFenced() error {
 	return nil
 }
 
-// checkCrossingEdit returns an error if an edit brings in "fenced", or unless forced, uncrosses a group.
+// checkCrossingEdit returns an error if an edit brings in "fenced", or unless forced, makes a group less safe.
+// To set second_site is to ask for what that risks.
 func (c *Config) checkCrossingEdit(edited *Config, force bool) error {
 	if err := edited.CheckFenced(); err != nil && c.CheckFenced() == nil {
 		return err
 	}
-	for group := range min(c.Groups, edited.Groups) {
-		zone, _ := edited.majorityZone(group)
-		if !force && edited.SecondSite != "async" && zone != "" && c.crossedAt(group) != "" && edited.crossedAt(group) == "" {
-			return fmt.Errorf("group %d could then lose saved writes with zone %s: keep each voter in its zone, or pass --force", group, zone)
-		}
+	before := *c
+	before.SecondSite = edited.SecondSite
+	if err := before.CheckAsSafe(edited); err != nil && !force {
+		return fmt.Errorf("%w: keep each voter in its zone, or pass --force", err)
 	}
 	return nil
 }

@@ -42,7 +42,7 @@ func diagnose(c *admin.Client, g *admin.Group, r *Report, lost map[string]bool) 
 				Command: c.Command("site lose", "%s", p.Zone)}
 		}
 		add(problem)
-		add(heirProblem(c, g, p.Slot))
+		add(heirProblem(c, g, r, p.Slot))
 		add(certificateProblem(c, p, r.At))
 	}
 	for _, addr := range g.Revoked {

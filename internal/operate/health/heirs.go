@@ -9,7 +9,7 @@ import (
 )
 
 // heirProblem tells of a slot that its heir has taken over. It is only advice, since the group is whole.
-func heirProblem(c *admin.Client, g *admin.Group, slot int) admin.Problem {
+func heirProblem(c *admin.Client, g *admin.Group, r *Report, slot int) admin.Problem {
 	if !g.IsInherited(c.Config, slot) || !g.Slots[slot].Serves() {
 		return admin.Problem{}
 	}
@@ -18,15 +18,21 @@ func heirProblem(c *admin.Client, g *admin.Group, slot int) admin.Problem {
 	if c.Config.IsLost(host) {
 		return admin.Problem{} // the check of the sites says what to do
 	}
-	p := admin.Problem{
-		Health:  admin.Healthy,
-		What:    fmt.Sprintf("slot %d has passed to its heir, at %s, since %s fell silent", slot, g.Slots[slot].Addr, host),
-		Advice:  "Once that host is back, run `" + c.Command("site return", "%s", host) + "`. Only if it is gone for good:",
-		Command: c.Command("host remove", "%s --gone", host),
+	p := admin.Problem{Health: admin.Healthy, Advice: "To give it its slots again:", Command: c.Command("site return", "%s", host)}
+	why := ", though " + host + " is up" // it may be back, or the voter may have been moved there by hand
+	if !r.answersOn(host) {
+		why = ", since " + host + " fell silent"
+		p.Advice = "Once that host is back, run `" + p.Command + "`. Only if it is gone for good:"
+		p.Command = c.Command("host remove", "%s --gone", host)
 	}
-	if slices.ContainsFunc(g.Others, func(other admin.Process) bool { return other.Addr == home }) {
-		p.Advice, p.Command = "That host is back. To give it its slots again:", c.Command("site return", "%s", host)
-	}
-	p.Many = admin.Remedy{What: "slots have passed to their heirs, since " + host + " fell silent", Advice: p.Advice, Command: p.Command}
+	p.What = fmt.Sprintf("slot %d has passed to its heir, at %s%s", slot, g.Slots[slot].Addr, why)
+	p.Many = admin.Remedy{What: "slots have passed to their heirs" + why, Advice: p.Advice, Command: p.Command}
 	return p
+}
+
+// answersOn reports whether any process on a host has answered.
+func (r *Report) answersOn(host string) bool {
+	return slices.ContainsFunc(r.everyGroup(), func(g *admin.Group) bool {
+		return slices.ContainsFunc(g.Running(), func(p admin.Process) bool { return fleet.HostOf(p.Addr) == host })
+	})
 }

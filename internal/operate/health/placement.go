@@ -25,25 +25,29 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 		}
 	}
 	isCrossed := in.Config.IsCrossed()
-	if len(hosts) < fleet.FewestDomains && len(zones) < 2 || isCrossed && in.Config.CheckNoneLost() != nil {
+	if len(hosts) < fleet.FewestDomains && len(zones) < 2 || isCrossed && slices.ContainsFunc(in.Config.Sites.That(fleet.Lost), in.Config.Crossing().Has) {
 		return Unknown, nil
 	}
 	var problems []admin.Problem
+	placement := in.PlacementOf(in.everyGroup()...)
 	isSure, err := in.JudgePods(in.everyGroup())
 	if err != nil {
 		problems = []admin.Problem{{Group: admin.WholeFleet, Health: admin.Degraded, What: err.Error()}}
 	} else if isCrossed {
-		problems = in.crossing(in.Config.Crossing())
+		problems = in.crossing(placement)
 	}
 	knowsZones := !in.Config.IsScheduled() && !in.Config.HasUnpinnedPods()
 	for _, g := range in.everyGroup() {
-		found := crowding(g, "host", func(p admin.Process) string { return p.Machine })
+		found := hostCrowding(placement, g.Number)
 		if len(found) == 0 && !isCrossed && len(zones) > 1 && knowsZones {
-			found = crowding(g, "zone", func(p admin.Process) string { return p.Zone })
+			found = zoneCrowding(placement, g.Number)
 		}
 		if len(found) > 0 && !isCrossed && len(zones) == 2 && knowsZones {
 			found[0].Advice = "Add a host in a third zone, with `muster host add`, and run `muster rebalance`."
 			found[0].Many.Advice = found[0].Advice
+		}
+		if len(found) > 0 && in.Config.CheckNoneLost() != nil {
+			found[0].Advice, found[0].Many.Advice = lostHostsAdvice, lostHostsAdvice
 		}
 		g.Problems, problems = append(g.Problems, found...), append(problems, found...)
 	}
@@ -65,31 +69,52 @@ func (in *inspection) entangledWitnesses() []admin.Problem {
 	}}, in.Command("rebalance", ""))
 }
 
-// crowding finds the host or zone that a group could not do without. A voter whose zone is not known may be in any.
-func crowding(g *admin.Group, kind string, domainOf func(admin.Process) string) []admin.Problem {
-	voters := map[string]int{}
-	for _, p := range g.Slots {
-		voters[domainOf(p)]++
-	}
-	p := admin.Problem{Group: g.Number, Health: admin.Degraded}
-	for _, name := range slices.Backward(slices.Sorted(maps.Keys(voters))) {
-		switch {
-		case name != "" && voters[name] > fleet.Spare:
-			p.What = fmt.Sprintf("%d of its voters are in %s %s, so it would not survive its loss",
-				voters[name], kind, name)
-			p.Advice = "Move one of them elsewhere, with `muster rebalance`."
-			p.Many = admin.Remedy{What: "groups would not survive the loss of " + kind + " " + name}
-			return []admin.Problem{p}
-		case voters[name]+voters[""] > fleet.Spare && p.What == "":
-			p.What = "not all of its voters have a zone, so it may not survive the loss of one"
-			p.Advice = "List every host under zones in fleet.toml."
-			p.Many = admin.Remedy{What: "groups have voters with no zone, and may not survive the loss of one"}
+// lostHostsAdvice takes the place of a rebalance, which is refused while a site is lost.
+const lostHostsAdvice = "Return the lost hosts, or add others and remove the lost ones."
+
+// hostCrowding finds the host that a group could not do without.
+func hostCrowding(placement fleet.Placement, group int) []admin.Problem {
+	for _, host := range placement[group].Hosts() {
+		if loss := placement.Without(host, group); loss.LacksQuorum {
+			return crowded(placement, group, "host", host)
+		} else if loss.LacksFarVoter && !placement.Without("", group).LacksFarVoter {
+			return []admin.Problem{{
+				Group: group, Health: admin.Degraded, What: "host " + host + " has all its voters in the second zone, so it would not survive its loss",
+				Advice: "Give that zone another host, with `muster host add`, and run `muster rebalance`.",
+				Many:   admin.Remedy{What: "groups would not survive the loss of host " + host},
+			}}
 		}
 	}
-	if p.What == "" {
+	return nil
+}
+
+// zoneCrowding is like hostCrowding. A voter whose zone is not known may be in any.
+func zoneCrowding(placement fleet.Placement, group int) []admin.Problem {
+	row, fullest := placement[group], 0
+	unknown := len(row.Seats)
+	for _, zone := range row.Zones() {
+		if placement.Without(zone, group).LacksQuorum {
+			return crowded(placement, group, "zone", zone)
+		}
+		fullest, unknown = max(fullest, row.In(zone)), unknown-row.In(zone)
+	}
+	if unknown+fullest <= fleet.Spare {
 		return nil
 	}
-	return []admin.Problem{p}
+	return []admin.Problem{{
+		Group: group, Health: admin.Degraded, What: "not all of its voters have a zone, so it may not survive the loss of one",
+		Advice: "List every host under zones in fleet.toml.",
+		Many:   admin.Remedy{What: "groups have voters with no zone, and may not survive the loss of one"},
+	}}
+}
+
+func crowded(placement fleet.Placement, group int, kind, site string) []admin.Problem {
+	return []admin.Problem{{
+		Group: group, Health: admin.Degraded,
+		What:   fmt.Sprintf("%d of its voters are in %s %s, so it would not survive its loss", placement[group].In(site), kind, site),
+		Advice: "Move one of them elsewhere, with `muster rebalance`.",
+		Many:   admin.Remedy{What: "groups would not survive the loss of " + kind + " " + site},
+	}}
 }
 
 // Crowding returns the problems of one group's placement.

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -11,13 +12,15 @@ import (
 )
 
 // crossing is the part of placement that is about the zones of a fleet in two. It names one step at a time.
-func (in *inspection) crossing(x fleet.Crossing) (problems []admin.Problem) {
+func (in *inspection) crossing(placement fleet.Placement) (problems []admin.Problem) {
+	x := in.Config.Crossing()
 	add := func(g *admin.Group, p admin.Problem) {
 		p.Group, p.Health = g.Number, admin.Degraded
 		g.Problems, problems = append(g.Problems, p), append(problems, p)
 	}
+	planned := cmp.Or(in.Config.PlannedCrossing(), x)
 	for _, g := range in.everyGroup() {
-		if p := in.uncrossed(x, g); p.What != "" {
+		if p := in.uncrossed(planned, g, placement[g.Number]); p.What != "" {
 			add(g, p)
 		}
 	}
@@ -25,7 +28,10 @@ func (in *inspection) crossing(x fleet.Crossing) (problems []admin.Problem) {
 		return problems
 	}
 	for _, g := range in.Groups {
-		if leader := g.Leader(); leader != nil && leader.Serves() && leader.Status.SecondSite != voter.Protected {
+		if placement.Without(x.First, g.Number).TakesWrites {
+			add(g, admin.Problem{What: "it could lose saved writes with zone " + x.First, Advice: lostHostsAdvice}.
+				OrMany("groups could lose saved writes with zone "+x.First))
+		} else if leader := g.Leader(); leader != nil && leader.Serves() && leader.Status.SecondSite != voter.Protected {
 			add(g, admin.Problem{
 				What: "zone " + x.Second + " is not yet known to have all its writes", Advice: "That passes once a voter there has caught up, and its leader has the fleet's latest files.",
 			}.OrMany("groups are not yet known to have all their writes in zone "+x.Second))
@@ -35,17 +41,9 @@ func (in *inspection) crossing(x fleet.Crossing) (problems []admin.Problem) {
 }
 
 // uncrossed finds a majority in the wrong zone. A witness that is spread over three zones has none.
-func (in *inspection) uncrossed(x fleet.Crossing, g *admin.Group) admin.Problem {
-	voters := map[string]int{}
-	for _, p := range g.Slots {
-		zone := p.Zone
-		if !p.Runs() && zone == "" {
-			zone = in.Config.HostAt(p.Addr).Zone
-		}
-		voters[zone]++
-	}
-	isOverShare := func(zone string) bool { return voters[zone] > max(x.Share(g.Number, g.Shape(), zone), fleet.Spare) }
-	if voters[""] == 0 && !slices.ContainsFunc(g.Slots, func(p admin.Process) bool { return isOverShare(p.Zone) }) {
+func (in *inspection) uncrossed(x fleet.Crossing, g *admin.Group, row *fleet.Row) admin.Problem {
+	lacksZone := slices.ContainsFunc(row.Seats, func(s fleet.Seat) bool { return s.Zone == "" })
+	if !lacksZone && !x.Overfills(g.Number, row) {
 		return admin.Problem{}
 	}
 	p := admin.Problem{
@@ -55,9 +53,11 @@ func (in *inspection) uncrossed(x fleet.Crossing, g *admin.Group) admin.Problem 
 	}
 	hosts := slices.DeleteFunc(in.Config.Destinations(), func(h fleet.Host) bool { return !in.Config.MayRun(h.Name, g.Number) })
 	switch err := x.CheckHosts(g.Number, g.Shape(), hosts); {
+	case in.Config.CheckNoneLost() != nil:
+		p.Advice, p.Command = lostHostsAdvice, ""
 	case len(in.Config.PodZones) > 0:
 		p.Advice, p.Command = "Replace the pods with `muster upgrade --manifests`. If one then waits because its volume is in the other zone, delete its claim and the pod.", ""
-	case voters[""] > 0:
+	case lacksZone:
 		p.Advice, p.Command = "List every host under zones in fleet.toml.", ""
 	case err != nil && witness.Is(g.Number) && len(in.Config.WitnessHosts) > 0:
 		p.Advice = fmt.Sprintf("First, %v, with `muster host add --for-witnesses`. Then:", err)

@@ -31,6 +31,9 @@ type Cluster struct {
 	version   string // of sitesMap
 }
 
+// Revision changes whenever `muster site` changes its record.
+func (c *Cluster) Revision() string { return c.version }
+
 // ReadCluster asks Kubernetes.
 func ReadCluster(ctx context.Context, f *fleet.Config) (*Cluster, error) {
 	c, err := readRecord(ctx, f)

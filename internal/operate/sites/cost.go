@@ -1,6 +1,8 @@
 package sites
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -21,8 +23,10 @@ type Cost struct {
 	Leaders Count `json:"leaders"`
 	Stopped Count `json:"would_stop"`
 	Bare    Count `json:"would_have_three_voters"`
-	// Majorities have three or more homes there, and so would stop even in a healthy fleet.
+	// Majorities have three or more voters there, and so would stop even in a healthy fleet.
 	Majorities Count `json:"majorities"`
+	// Exposed could lose saved writes.
+	Exposed Count `json:"could_lose_writes,omitzero"`
 }
 
 // A Count is of data groups and of witnesses.
@@ -49,43 +53,69 @@ func (l *Layout) Costs() (costs []Cost) {
 	return costs
 }
 
-// CostOf counts a data group as stopped also if none of its witnesses would serve.
+// placement has each voter where it is, or last was.
+func (l *Layout) placement() fleet.Placement {
+	p := l.config.WithSites(l.Sites).Placement()
+	for _, g := range l.Groups {
+		p[g.Number].Seats = nil
+		for _, s := range g.Slots {
+			p[g.Number].Seats = append(p[g.Number].Seats, fleet.Seat{Host: s.place().Host, Down: !s.Voter.exists()})
+		}
+	}
+	return p
+}
+
+// CostOf returns that of a zone or a host.
 func (l *Layout) CostOf(site string) Cost {
-	c, stops := Cost{Site: site, State: l.Sites[site]}, map[int]bool{}
+	c, placement := Cost{Site: site, State: l.Sites[site]}, l.placement()
 	for _, p := range l.Places {
 		c.Places += oneIf(p.In(site))
 	}
 	for _, g := range l.Groups {
-		homes := g.count(func(s Slot) bool { return s.Home.In(site) })
-		c.Slots += homes
+		c.Slots += g.count(func(s Slot) bool { return s.Home.In(site) })
 		c.Serving += g.count(func(s Slot) bool { return s.Home.In(site) && s.Voter.In(site) })
 		c.StandIns += g.count(func(s Slot) bool { return s.Home.In(site) && l.isLost(s.Home) && s.Second.serves() })
-
-		left := g.count(func(s Slot) bool { return s.Voter.exists() && !s.Voter.In(site) })
-		witnessed := len(g.Witnesses) == 0 || slices.ContainsFunc(g.Witnesses, func(w int) bool { return !stops[w] })
-		stops[g.Number] = !g.shape().Commits(left) || !witnessed
 		c.Leaders.add(g, g.count(func(s Slot) bool { return s.Voter.Activity == Leading && s.Voter.In(site) }) > 0)
-		c.Stopped.add(g, stops[g.Number])
-		c.Bare.add(g, left == g.shape().Quorum() && witnessed)
-		c.Majorities.add(g, g.shape().Blocks(homes))
+
+		loss := placement.Without(site, g.Number)
+		c.Stopped.add(g, loss.Stops())
+		c.Bare.add(g, !loss.Stops() && loss.Left == g.shape().Quorum())
+		c.Majorities.add(g, g.shape().Blocks(placement[g.Number].In(site)))
+		c.Exposed.add(g, loss.TakesWrites)
 	}
 	return c
 }
 
-// CheckSpread returns an error if some site has the homes of a majority of any group, other than as a crossing wants.
+// AddedRisks returns the gravest risk of each group that is less safe where its voters are than it would be at their homes.
+func (l *Layout) AddedRisks() (risks []fleet.Risk) {
+	homes, now := l.config.WithSites(nil).Placement(), l.placement()
+	for _, g := range l.Groups {
+		if risk := homes.AddedRisk(now, g.Number); risk.Kind != 0 {
+			risks = append(risks, risk)
+		}
+	}
+	return risks
+}
+
+// CheckSpread returns an error if some site has a majority of any group, other than as a crossing wants.
+// While a zone is lost it goes by the homes, since the stand-ins must go wherever they can.
 func (l *Layout) CheckSpread() error {
-	for _, c := range l.Costs() {
-		switch x := l.Crossing; {
-		case x.Has(c.Site) && !slices.ContainsFunc(l.Groups, func(g *Group) bool {
-			return g.count(func(s Slot) bool { return s.Home.In(c.Site) }) > x.Share(g.Number, g.shape(), c.Site)
-		}):
-		case x.Has(c.Site):
-			return fmt.Errorf("the fleet's two zones are not crossed, so the loss of one could lose saved writes: `muster status` says what to do")
-		case c.Majorities != (Count{}) && l.Unpinned != nil:
-			return l.Unpinned
-		case c.Majorities != (Count{}):
-			return fmt.Errorf("%s has a majority of the voters of %v, so its loss could lose saved writes: "+
-				"spread the hosts over three zones or more, and run `muster rebalance`", c.Site, c.Majorities)
+	placement := l.placement()
+	if slices.ContainsFunc(l.sites(), l.isLostZone) {
+		placement = l.config.WithSites(nil).Placement()
+	}
+	for _, site := range l.sites() {
+		var majorities Count
+		for _, g := range l.Groups {
+			row := placement[g.Number]
+			if l.Crossing.Has(site) && (l.Crossing.Overfills(g.Number, row) || placement.Without(site, g.Number).TakesWrites) {
+				return errors.New("the fleet's two zones are not crossed, so the loss of one could lose saved writes: `muster status` says what to do")
+			}
+			majorities.add(g, !l.Crossing.Has(site) && g.shape().Blocks(row.In(site)))
+		}
+		if majorities != (Count{}) {
+			return cmp.Or(l.Unpinned, fmt.Errorf("%s has a majority of the voters of %v, so its loss could lose saved writes: "+
+				"spread the hosts over three zones or more, and run `muster rebalance`", site, majorities))
 		}
 	}
 	return nil

@@ -25,7 +25,10 @@ func (h *Hosts) Layout(context.Context) (*Layout, *fleet.Config, error) {
 			hosts = append(hosts, idle)
 		}
 	}
-	l := &Layout{Sites: c.Sites, Crossing: c.Crossing(), Groups: groupsIn(c)}
+	l := &Layout{Sites: c.Sites, Crossing: c.Crossing(), Groups: groupsIn(c), config: c}
+	if b := c.Bundle(); b != nil {
+		l.Revision = b.ID()
+	}
 	for _, host := range hosts {
 		l.Places = append(l.Places, Place{host, c.MayRun(host.Name, 0), c.MayRun(host.Name, witness.Group(0))})
 	}

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,8 @@ type Layout struct {
 	Sites  fleet.Sites
 	// Crossing is set in a fleet of two zones.
 	Crossing fleet.Crossing
+	// Revision changes whenever a site is lost or returns, and never comes back.
+	Revision string
 	// Unpinned is an error if its pods are in two zones by chance.
 	Unpinned error
 	// Urgent means that a take-over is under way, and whatever only adds protection is to wait for that.
@@ -24,6 +27,7 @@ type Layout struct {
 	// Groups has the witnesses first.
 	Groups []*Group
 
+	config *fleet.Config
 	// unused are left out of Groups, since they are new or retired. They may have got stand-ins while no witness could show that.
 	unused []*Group
 }
@@ -68,6 +72,8 @@ type Slot struct {
 	Home, Second Post
 	// Voter is the process that serves in the slot, if any does. An operator may have seated it at neither home.
 	Voter Post
+	// Holder is where the roster has the slot's voter, even if that does not serve. While no roster is shown, it is an heir that runs.
+	Holder Post
 	// Unreached is its voter, if that answers its group and not this command.
 	Unreached Post
 }
@@ -79,6 +85,8 @@ type Post struct {
 	Activity Activity
 	// Seated means that its process holds the slot, even if the group does not serve.
 	Seated bool
+	// Started is when its process did, in nanoseconds.
+	Started int64
 }
 
 // An Activity is what the process at a post is doing.
@@ -97,9 +105,17 @@ func (p Post) exists() bool { return p.Addr != "" }
 func (p Post) runs() bool   { return p.Activity != Silent }
 func (p Post) serves() bool { return p.Activity >= Following }
 
+// posts returns those at which the slot has a process or should have one, the likeliest to hold it first.
 func (s Slot) posts() []Post {
-	return slices.DeleteFunc([]Post{s.Voter, s.Home, s.Second}, func(p Post) bool { return !p.exists() })
+	posts := []Post{s.Voter, s.Home, s.Second}
+	if s.Holder.runs() {
+		posts = slices.Insert(posts, 1, s.Holder)
+	}
+	return slices.DeleteFunc(posts, func(p Post) bool { return !p.exists() })
 }
+
+// place returns where the slot's voter is, or last was.
+func (s Slot) place() Post { return cmp.Or(s.Voter, s.Holder, s.Home) }
 
 func (g *Group) String() string { return witness.GroupName(g.Number) }
 
@@ -122,8 +138,10 @@ func (l *Layout) group(number int) *Group {
 
 func (l *Layout) isLost(p Post) bool { return p.exists() && l.Sites.Of(p.Host) == fleet.Lost }
 
-// isStricken reports whether one of a slot's homes is lost.
-func (l *Layout) isStricken(s Slot) bool { return l.isLost(s.Home) || l.isLost(s.Second) }
+// isStricken reports whether one of a slot's homes is lost, or the host of an heir that holds it.
+func (l *Layout) isStricken(s Slot) bool {
+	return l.isLost(s.Home) || l.isLost(s.Second) || l.isLost(s.Holder)
+}
 
 // refuge returns the best of a slot's posts that is not lost, or none.
 func (l *Layout) refuge(s Slot) Post {
@@ -146,10 +164,10 @@ func (l *Layout) hasLostOneOfTwo() bool {
 	return l.Crossing.Exists() && (l.Sites[l.Crossing.First] == fleet.Lost || l.Sites[l.Crossing.Second] == fleet.Lost)
 }
 
-// isBeyondHelp reports whether a group has too few slots left to be given stand-ins.
+// isBeyondHelp reports whether a group has too few slots left to be given stand-ins. Three disks restart a witness of either shape.
 func (l *Layout) isBeyondHelp(g *Group) bool {
 	left := l.slotsLeft(g)
-	return left == 0 || !g.shape().Commits(left) && !l.hasLostOneOfTwo()
+	return left == 0 || !roster.Five.Commits(left) && !l.hasLostOneOfTwo()
 }
 
 // with returns the layout in which one site has another state.
@@ -178,4 +196,18 @@ func (l *Layout) checkKnown(site string) error {
 		return admin.Permanent(fmt.Errorf("the fleet has no zone or host %q: it has %s", site, admin.FirstFew(l.sites())))
 	}
 	return nil
+}
+
+// occasion tells this outage from every other, so that a confirmation is good once. If the fleet's files have been
+// put back to an earlier revision, its processes have restarted. Stand-ins are left out, since they may be starting now.
+func (l *Layout) occasion() string {
+	var lastStart int64
+	for _, g := range l.Groups {
+		for _, s := range g.Slots {
+			if post := l.refuge(s); post.Addr != s.Second.Addr {
+				lastStart = max(lastStart, post.Started)
+			}
+		}
+	}
+	return fmt.Sprintln(l.Revision, lastStart)
 }

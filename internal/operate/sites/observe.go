@@ -46,6 +46,7 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 			g.Slots[p.Slot].add(c.Config, seen, p)
 		}
 		for slot, p := range seen.Slots {
+			g.Slots[slot].findHolder(c.Config, seen, slot)
 			if seen.HearsUnreached(p) {
 				g.Slots[slot].Unreached = *g.Slots[slot].postOf(c.Config, p)
 			}
@@ -99,12 +100,29 @@ func (s *Slot) postOf(c *fleet.Config, p admin.Process) *Post {
 	return post
 }
 
-func (s *Slot) add(c *fleet.Config, g *admin.Group, p admin.Process) {
+// findHolder follows the calls of add.
+func (s *Slot) findHolder(c *fleet.Config, g *admin.Group, slot int) {
+	seated := g.Roster.Seats[slot].Voter.Addr
+	if seated != "" {
+		s.Holder = *s.postOf(c, admin.Process{Addr: seated})
+	}
+	for _, p := range g.Running() {
+		isHeir := seated == "" && p.Addr == c.Heir(fleet.Voter{Group: g.Number, Slot: slot}) && activityOf(g, p) > Refused
+		if p.Slot == slot && (p.Addr == seated || isHeir) {
+			s.Holder = s.add(c, g, p)
+		}
+	}
+}
+
+// add records what a process is doing, and returns its post.
+func (s *Slot) add(c *fleet.Config, g *admin.Group, p admin.Process) Post {
 	post := s.postOf(c, p)
 	post.Activity, post.Seated = activityOf(g, p), p.Status.Self.Boot == g.Roster.Seats[p.Slot].Voter.Boot
+	post.Started = p.Started.UnixNano()
 	if post.serves() {
 		s.Voter = *post
 	}
+	return *post
 }
 
 func conditionOf(g *admin.Group) Condition {

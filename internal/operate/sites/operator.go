@@ -120,11 +120,11 @@ func (o *Operator) LoseAll(ctx context.Context, sites ...string) (*Layout, error
 // goOnAlone returns once every group serves in the zone that is left.
 func (o *Operator) goOnAlone(ctx context.Context, l *Layout, site string) (*Layout, error) {
 	if l.lacksMajority() || o.Confirm != "" {
-		plan := o.planTakeOver(ctx, l)
-		if plan.ID != o.Confirm {
+		if plan := o.planTakeOver(ctx, l); plan.ID == o.Confirm {
+			o.confirmed = plan
+		} else if l.lacksMajority() { // otherwise a step that needs a plan will show it
 			return nil, plan
 		}
-		o.confirmed = plan
 	}
 	o.urgent, l.Urgent = true, true
 	return o.makeUpFor(ctx, l, site)
@@ -185,16 +185,19 @@ func (o *Operator) startStandIns(ctx context.Context, l *Layout, site string) er
 	return o.Platform.Apply(ctx, change)
 }
 
-// Return puts a site back in service. It rebuilds the disks there that have been superseded, and then stops the stand-ins.
+// Return puts a site back in service. It rebuilds the disks there that have been superseded, recalls the stand-ins of
+// its hosts that are still lost, and then stops the other stand-ins.
 func (o *Operator) Return(ctx context.Context, site string) (*Layout, error) {
 	l, _, err := o.Platform.Layout(ctx)
 	if err == nil {
 		err = cmp.Or(l.checkKnown(site), l.CheckReturn(site))
 	}
 	if err == nil {
-		l, err = o.drive(ctx, nil, func(l *Layout, g *Group) (Step, error) { return l.NextToReturn(g, site) })
+		l, err = o.seatAll(ctx, site)
 	}
 	if err != nil {
+		return nil, err
+	} else if err := l.CheckWritesSafe(site); err != nil {
 		return nil, err
 	}
 	change := Change{Note: "site return " + site, Sites: l.Sites.With(site, fleet.InService)}
@@ -213,6 +216,24 @@ func (o *Operator) Return(ctx context.Context, site string) (*Layout, error) {
 		o.Report("superseded stand-ins still run at %s, and can do no harm", admin.FirstFew(running))
 	}
 	return l.with(site, fleet.InService), ctx.Err()
+}
+
+// seatAll gives a site its slots back. A stand-in is recalled last, since its host no longer restarts it from then on.
+func (o *Operator) seatAll(ctx context.Context, site string) (*Layout, error) {
+	next := func(l *Layout, g *Group) (Step, error) { return l.NextToReturn(g, site) }
+	l, err := o.drive(ctx, nil, next)
+	if err != nil {
+		return nil, err
+	}
+	recalls := l.Recalls(site)
+	if len(recalls) == 0 {
+		return l, nil
+	}
+	o.Report("starting %s for the hosts that are still lost, in their own zone", admin.Count(len(recalls), "stand-in"))
+	if err := o.Platform.Apply(ctx, Change{Note: "site return " + site, Sites: l.Sites, Start: recalls, Running: o.running}); err != nil {
+		return nil, err
+	}
+	return o.drive(ctx, nil, next)
 }
 
 // A rule returns a group's next step, as those in steps.go do.

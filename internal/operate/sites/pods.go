@@ -29,7 +29,9 @@ type request struct{ Change *Change }
 
 type reply struct {
 	Cluster fleet.Cluster
-	Error   string
+	// Revision is that of the record which has the sites.
+	Revision string
+	Error    string
 }
 
 // rereadEvery spares the API server, which lists every pod for each reply.
@@ -41,9 +43,10 @@ type Pods struct {
 	replies  *json.Decoder
 
 	// These are from the last reply.
-	cluster fleet.Cluster
-	config  *fleet.Config
-	replied time.Time
+	cluster  fleet.Cluster
+	revision string
+	config   *fleet.Config
+	replied  time.Time
 }
 
 // NewPods returns the platform of a command whose input and output lead to a [Relay].
@@ -67,7 +70,7 @@ func (p *Pods) Layout(context.Context) (*Layout, *fleet.Config, error) {
 		}
 	}
 	c := p.config
-	l := &Layout{Sites: c.Sites, Crossing: c.Crossing(), Unpinned: c.CheckPinned(), Groups: groupsIn(c)}
+	l := &Layout{Sites: c.Sites, Revision: p.revision, Crossing: c.Crossing(), Unpinned: c.CheckPinned(), Groups: groupsIn(c), config: c}
 	for _, node := range slices.Compact(slices.Sorted(maps.Values(p.cluster.Nodes))) {
 		l.Places = append(l.Places, Place{fleet.Host{Name: node, Zone: c.ZoneOf(node)}, true, true})
 	}
@@ -93,7 +96,7 @@ func (p *Pods) ask(q request) error {
 	} else if r.Error != "" {
 		return errors.New(r.Error)
 	}
-	p.replied = time.Now()
+	p.replied, p.revision = time.Now(), r.Revision
 	if !reflect.DeepEqual(r.Cluster, p.cluster) { // a new configuration costs new connections
 		p.cluster = r.Cluster
 		p.config, err = p.config.On(r.Cluster)
@@ -116,7 +119,7 @@ func Relay(ctx context.Context, f *fleet.Config, output io.Reader, input, shown 
 		if next, err := carryOut(ctx, f, cluster, text); err != nil {
 			r.Error = err.Error()
 		} else {
-			cluster, r.Cluster = next, next.Cluster
+			cluster, r.Cluster, r.Revision = next, next.Cluster, next.Revision()
 		}
 		if err := json.NewEncoder(input).Encode(r); err != nil {
 			return err

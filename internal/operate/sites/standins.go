@@ -67,15 +67,7 @@ func (l *Layout) isAllHeard() bool {
 // and so does a group that awaits its lost voters.
 // A group with fewer than three slots left gets none, since only `muster recover` can help it, unless one of two zones is lost.
 func (l *Layout) StandIns() (planned []StandIn) {
-	p := placer{Layout: l, load: map[string]int{}, heard: map[string]bool{}, kept: map[int][]fleet.Host{}}
-	for _, g := range l.Groups {
-		for _, s := range g.Slots {
-			if post := l.refuge(s); post.exists() {
-				p.put(g, post.Host)
-				p.heard[post.Name] = p.heard[post.Name] || post.runs()
-			}
-		}
-	}
+	p := l.newPlacer()
 	for _, g := range l.Groups {
 		needsAll := witness.Is(g.Number) && g.Condition < Electing || g.awaitsLostVoters()
 		for slot, s := range g.Slots {
@@ -89,7 +81,7 @@ func (l *Layout) StandIns() (planned []StandIn) {
 			if l.refuge(s).exists() || l.isBeyondHelp(g) || isEnough && !needsAll {
 				continue
 			}
-			if place, found := p.choose(g, s.Home.Zone); found {
+			if place, found := p.choose(g, s.Home.Zone, l.Places); found {
 				p.put(g, place)
 				planned = append(planned, StandIn{g.voter(slot), place})
 			}
@@ -114,19 +106,32 @@ type placer struct {
 	kept  map[int][]fleet.Host // the places of the slots that are not lost, by group
 }
 
+func (l *Layout) newPlacer() *placer {
+	p := &placer{Layout: l, load: map[string]int{}, heard: map[string]bool{}, kept: map[int][]fleet.Host{}}
+	for _, g := range l.Groups {
+		for _, s := range g.Slots {
+			if post := l.refuge(s); post.exists() {
+				p.put(g, post.Host)
+				p.heard[post.Name] = p.heard[post.Name] || post.runs()
+			}
+		}
+	}
+	return p
+}
+
 func (p *placer) put(g *Group, place fleet.Host) {
 	p.load[place.Name]++
 	p.kept[g.Number] = append(p.kept[g.Number], place)
 }
 
-// choose returns the best place for one more of a group's voters. In a crossed fleet that is in the zone of its home, while that has any.
-func (p *placer) choose(g *Group, home string) (_ fleet.Host, found bool) {
+// choose returns the best of some places for one more of a group's voters. In a crossed fleet that is in the zone of its home, while that has any.
+func (p *placer) choose(g *Group, home string, places []Place) (_ fleet.Host, found bool) {
 	var partner []fleet.Host
 	w, isWitness := witness.Of(g.Number)
 	if isWitness {
 		partner = p.kept[witness.Group(w^1)]
 	}
-	choices := slices.DeleteFunc(slices.Clone(p.Places), func(place Place) bool {
+	choices := slices.DeleteFunc(slices.Clone(places), func(place Place) bool {
 		return p.Sites.Of(place.Host) == fleet.Lost || isWitness && !place.ForWitnesses || !isWitness && !place.ForGroups
 	})
 	objections := func(place Place) []int {

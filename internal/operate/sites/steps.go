@@ -149,7 +149,9 @@ func (l *Layout) CheckDrain(site string) error {
 	}
 	after := l.with(site, fleet.Drained)
 	for _, g := range l.Groups {
-		if g.count(func(s Slot) bool { return after.Sites.Of(s.Home.Host) == fleet.InService }) == 0 {
+		if g.count(func(s Slot) bool {
+			return cmp.Or(after.Sites.Of(s.Home.Host), after.Sites.Of(s.place().Host)) == fleet.InService
+		}) == 0 {
 			return fmt.Errorf("%v would have no voter in service to lead it: return another site first", g)
 		}
 	}
@@ -157,11 +159,12 @@ func (l *Layout) CheckDrain(site string) error {
 }
 
 // Returning returns the slots of a group that are to serve at their homes once a site has returned. That leaves out
-// those on a host that is lost in its own right, and those that `muster rebalance` is moving.
+// those on a host that is lost in its own right, and those that `muster rebalance` is moving, unless an heir has taken them meanwhile.
 func (l *Layout) Returning(g *Group, site string) (slots []int) {
 	after := l.with(site, fleet.InService)
 	for slot, s := range g.Slots {
-		if s.Home.In(site) && !after.isLost(s.Home) && (l.isLost(s.Home) || !s.Second.exists()) {
+		isMoving := s.Second.exists() && (s.place().Addr == s.Home.Addr || s.place().Addr == s.Second.Addr)
+		if s.Home.In(site) && !after.isLost(s.Home) && (l.isLost(s.Home) || !isMoving) {
 			slots = append(slots, slot)
 		}
 	}
@@ -180,17 +183,24 @@ func (l *Layout) CheckReturn(site string) error {
 
 // NextToReturn fills a group's vacant slots before it relieves any stand-in, so that the group never has fewer voters than now.
 func (l *Layout) NextToReturn(g *Group, site string) (Step, error) {
-	returning := l.Returning(g, site)
-	if len(returning) > 0 && g.Condition != Serving {
+	returning, targets := l.Returning(g, site), make([]Post, len(g.Slots))
+	for slot, s := range g.Slots {
+		if slices.Contains(returning, slot) {
+			targets[slot] = s.Home
+		} else if l.awaitsStandIn(s, site) {
+			targets[slot] = s.Second
+		}
+	}
+	if slices.ContainsFunc(targets, Post.exists) && g.Condition != Serving {
 		return Step{}, errNotServing(g)
 	}
 	for _, vacant := range []bool{true, false} {
-		for _, slot := range returning {
-			if s := g.Slots[slot]; !s.Home.serves() && s.Voter.exists() != vacant {
+		for slot, target := range targets {
+			if target.exists() && !target.serves() && g.Slots[slot].Voter.exists() != vacant {
 				if !vacant && g.Behind != nil {
 					return Step{}, g.Behind
 				}
-				return seat(g, slot, s.Home)
+				return seat(g, slot, target)
 			}
 		}
 	}

@@ -120,7 +120,7 @@ func (o *Operator) planTakeOver(ctx context.Context, l *Layout) *TakeOver {
 		}
 	}
 	slices.Sort(t.Short)
-	t.ID = fmt.Sprintf("%.6x", sha256.Sum256(fmt.Appendln(nil, o.client.Config.Name, t.Lost, t.Doubted, t.Short)))
+	t.ID = fmt.Sprintf("%.6x", sha256.Sum256(fmt.Appendln(nil, o.client.Config.Name, l.occasion(), t.Lost, t.Doubted, t.Short)))
 	return t
 }
 

@@ -3,8 +3,10 @@ package sites
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 )
 
@@ -27,7 +29,23 @@ func (c Cost) Loss() string {
 	if c.Bare != (Count{}) {
 		text += fmt.Sprintf(", and %v would have no voter to spare until `muster site lose`", c.Bare)
 	}
+	if c.Exposed != (Count{}) {
+		text += fmt.Sprintf(", and %v could lose saved writes", c.Exposed)
+	}
 	return text + "."
+}
+
+// Warning tells of the gravest risk that the lost sites have added, if there is any. It begins a new line.
+func (l *Layout) Warning() string {
+	risks := l.AddedRisks()
+	if len(risks) == 0 {
+		return ""
+	}
+	gravest := slices.MaxFunc(risks, func(a, b fleet.Risk) int { return cmp.Compare(a.Kind, b.Kind) })
+	if gravest.Kind == fleet.ZoneStopsIt { // as is usual with a whole zone lost
+		return ""
+	}
+	return fmt.Sprintf("\nMeanwhile %v. `muster site status` has the details.", gravest)
 }
 
 // PrintCosts writes a table of the sites, and then what the loss of each would do.

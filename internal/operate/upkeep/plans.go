@@ -25,7 +25,17 @@ func (r *Relocator) PlanRebalance(ctx context.Context, voter, to string) (from *
 	default:
 		plan, err = from.MoveOne(voter, to, from.Members())
 	}
-	return from, plan, err
+	if err != nil {
+		return nil, nil, err
+	} else if err := checkAsSafe(from, from.Relocated(plan...)); err != nil {
+		return nil, nil, fmt.Errorf("%w, so nothing has been changed: add hosts first, with `muster host add`", err)
+	}
+	return from, plan, nil
+}
+
+// checkAsSafe judges a plan by the fleet that it leaves once every site has returned.
+func checkAsSafe(before, after *fleet.Config) error {
+	return before.WithSites(nil).CheckAsSafe(after.WithSites(nil))
 }
 
 // PlanRemoval is like PlanRebalance, for emptying the hosts that are leaving.
@@ -39,18 +49,40 @@ func (r *Relocator) PlanRemoval(ctx context.Context, allowCrowding bool) (*fleet
 	if err != nil {
 		return nil, nil, err
 	}
-	evacuate := func(allowCrowding bool) ([]fleet.Relocation, error) {
-		staying := slices.DeleteFunc(from.Destinations(), func(h fleet.Host) bool { return slices.Contains(r.Leaving, h.Name) || unfit[h.Name] })
-		return from.Evacuate(r.Leaving, staying, allowCrowding)
-	}
-	if _, err := evacuate(false); err != nil { // a lost zone's idle hosts come last, since they may have died with it
+	return r.planEvacuation(from, unfit, allowCrowding)
+}
+
+// planEvacuation goes on from what Assess has returned.
+func (r *Relocator) planEvacuation(from *fleet.Config, unfit map[string]bool, allowCrowding bool) (*fleet.Config, []fleet.Relocation, error) {
+	if _, err := r.evacuate(from, unfit, false); err != nil { // a lost zone's idle hosts come last, since they may have died with it
 		from = from.WithZonesRebuilt(r.Leaving)
 	}
-	plan, err := evacuate(allowCrowding)
+	plan, err := r.evacuate(from, unfit, allowCrowding)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: add a host first, with `muster host add`; or pass --allow-crowding", err)
 	}
 	return from, plan, nil
+}
+
+// evacuate plans the moves off the leaving hosts, and any more that keep the fleet as safe as it was.
+func (r *Relocator) evacuate(from *fleet.Config, unfit map[string]bool, allowCrowding bool) ([]fleet.Relocation, error) {
+	staying := slices.DeleteFunc(from.Destinations(), func(h fleet.Host) bool { return slices.Contains(r.Leaving, h.Name) || unfit[h.Name] })
+	var kept []fleet.Voter
+	for _, m := range from.Relocations() {
+		if r.keepsStandIn(m) {
+			kept = append(kept, m.Voter)
+		}
+	}
+	from = from.Stayed(kept...)
+	plan, err := from.Evacuate(r.Leaving, staying, allowCrowding)
+	if err != nil || checkAsSafe(r.Config, from.Relocated(plan...)) == nil {
+		return plan, err
+	}
+	plan = append(plan, from.Relocated(plan...).Spread(staying)...) // as when stand-ins have just become homes
+	if allowCrowding {
+		return plan, nil
+	}
+	return plan, checkAsSafe(r.Config, from.Relocated(plan...))
 }
 
 // PrintRelocations shows the first few moves of a plan, and what it makes of each host that it changes.

@@ -51,6 +51,11 @@ func (r *Relocator) isGone(addr string) bool {
 	return r.Gone && slices.Contains(r.Leaving, fleet.HostOf(addr))
 }
 
+// keepsStandIn reports whether a slot's second home stands in for a lost host that may yet return.
+func (r *Relocator) keepsStandIn(m fleet.Relocation) bool {
+	return r.Config.IsLost(m.From) && !slices.Contains(r.Leaving, m.From) && !slices.Contains(r.Leaving, m.To)
+}
+
 // Assess returns the configuration from which to plan and the hosts that have a voter down, or why no slot should move
 // now. It changes nothing. The moves that an earlier command began are complete in that configuration if they
 // have happened, and dropped if they are in the way.
@@ -69,6 +74,7 @@ func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[s
 		peers := r.Config.Peers(m.Group)
 		mendFirst := slices.ContainsFunc(peers, r.isGone) && !r.isGone(r.Config.Homes(m.Voter)[0])
 		switch {
+		case r.keepsStandIn(m):
 		case seat.Voter.Addr == second:
 			from = from.Arrived(m.Voter)
 		case slices.Contains(r.Leaving, m.To):

@@ -84,12 +84,11 @@ func slotsInService(c *admin.Client, g *admin.Group) []admin.Process {
 
 // hasEveryFarVoter reports whether a group's answers wait for its second site, and no voter serves there but on one host.
 func hasEveryFarVoter(c *admin.Client, g *admin.Group, host string) bool {
-	isFar := c.Config.FarSite(g.Number)
-	if isFar == nil {
-		return false
+	p := c.PlacementOf(g)
+	for slot, process := range g.Slots {
+		p[g.Number].Seats[slot] = fleet.Seat{Host: c.Config.HostAt(process.Addr), Down: !process.Serves()}
 	}
-	far := slices.DeleteFunc(slices.Clone(g.Slots), func(p admin.Process) bool { return !p.Serves() || !isFar(p.Status.Self) })
-	return len(far) > 0 && !slices.ContainsFunc(far, func(p admin.Process) bool { return fleet.HostOf(p.Addr) != host })
+	return p.Without(host, g.Number).LacksFarVoter && !p.Without("", g.Number).LacksFarVoter
 }
 
 // Restart has a host's `muster up` start afresh, provided that the host's groups are whole, and that nothing else has

@@ -17,19 +17,23 @@ import (
 // certificate, so for a folder without that, the voter must have the same bundle.
 func CheckCredentials(ctx context.Context, c *admin.Client) error {
 	own := c.Config.Bundle()
-	holds := func(g *admin.Group, p admin.Process) (bool, error) {
-		want, err := c.Config.Credentials(g.Number, p.Slot)
-		return err == nil && p.Runs() && p.Status.Credentials.Digest == want.Summary().Digest, err
+	holds := func(_ fleet.Voter, p admin.Process) (bool, error) {
+		return p.Runs() && p.Status.Bundle == own.ID(), nil
 	}
-	if own != nil && !c.Config.HasAuthority() {
-		holds = func(_ *admin.Group, p admin.Process) (bool, error) {
-			return p.Runs() && p.Status.Bundle == own.ID(), nil
+	if own == nil || c.Config.HasAuthority() {
+		wanted, err := c.Config.WantedDigests()
+		if err != nil {
+			return err
+		}
+		holds = func(v fleet.Voter, p admin.Process) (bool, error) {
+			want, err := wanted(v, fleet.HostOf(p.Addr))
+			return err == nil && p.Runs() && p.Status.Credentials.Digest == want, err
 		}
 	}
 	return admin.ForEach(moves.LookPatiently(ctx, c), func(g *admin.Group) error {
 		for _, p := range g.Slots {
 			v := fleet.Voter{Group: g.Number, Slot: p.Slot}
-			switch held, err := holds(g, p); {
+			switch held, err := holds(v, p); {
 			case err != nil:
 				return err
 			case p.Condition == admin.Down:

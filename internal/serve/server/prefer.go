@@ -2,6 +2,7 @@ package server
 
 import (
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -13,11 +14,17 @@ const mostRounds = 48
 type preferredBy struct {
 	layout    *fleet.Layout
 	ownership *keyspace.Ownership
+	seated    roster.BySlot[string]
 }
 
-// followPreference tells the voter who should lead and who is far, whenever fleet.toml or the group's hash slots have changed. It runs in each turn.
+// followPreference tells the voter who should lead and who is far, whenever fleet.toml, the voters' addresses or the group's hash slots have changed. It runs in each turn.
 func (s *server) followPreference() {
-	by := preferredBy{s.credentials.Layout(), s.holdings.ownership}
+	by := preferredBy{s.credentials.Layout(), s.holdings.ownership, s.preferredBy.seated}
+	if _, _, r := s.voter.Leadership(); r != nil {
+		for slot := range r.Slots() {
+			by.seated[slot] = r.Seats[slot].Voter.Addr
+		}
+	}
 	if by == s.preferredBy {
 		return
 	}
@@ -33,5 +40,5 @@ func (s *server) followPreference() {
 	}
 	s.voter.SetFar(by.layout.FarSite(s.cfg.Group))
 	s.voter.SetPlaces(by.layout.RollCallPlaces(s.cfg.Group))
-	s.voter.Prefer(by.layout.Leadership(s.cfg.Group, hashSlots), by.layout.NearWitnesses(s.cfg.Group, s.zone()))
+	s.voter.Prefer(by.layout.LeadershipAt(s.cfg.Group, hashSlots, by.seated), by.layout.NearWitnesses(s.cfg.Group, s.zone()))
 }
