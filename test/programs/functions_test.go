@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -112,6 +113,21 @@ func TestAPlainLibraryDoesAllThatTheGoClientDoes(t *testing.T) {
 		taken := f.do("POOL.TAKE ips k4").([]any)
 		f.expect(stamp, "SESSION.CREATE k4 o v ALIAS %s %s ALIAS seid:4 RESERVE", taken[1], taken[2])
 		f.expect(`\[k4 `, "SESSION.LOOKUP %s", taken[1])
+	})
+
+	t.Run("aliases with the program's own ID", func(t *testing.T) {
+		f, now := connect(t, 0), time.Now().UnixMilli()
+		for n, write := range []string{"SESSION.CREATE {%d}k o v ALIAS {%[1]d}a RESERVE ID %d-%s", "SESSION.PUT {%d}k v ALIAS {%[1]d}a RESERVE ID %d-%s"} {
+			fence := f.expect(stamp, "SESSION.CREATE earlier o v ALIAS {%d}a RESERVE", n)
+			f.expect("ERR TAKEN ", write, n, now, "first")
+			f.expect(".", "SESSION.DELETE earlier %s", fence)
+			f.expect("ERR TAKEN ", write, n, now, "first")
+			reply := regexp.QuoteMeta(f.expect(`(\[\d+ \d+\])`, write, n, now, "second"))
+			f.expect(`\[`, "SESSION.UPDATE {%d}k %d v UNALIAS {%[1]d}a", n, f.do("SESSION.DESCRIBE {%d}k", n).([]any)[4])
+			f.expect(stamp, "SESSION.CREATE later%d o v ALIAS {%[1]d}a RESERVE", n)
+			f.expect(reply, write, n, now, "second")
+		}
+		f.expect("ERR SESSION.ATOMIC cannot", "SESSION.ATOMIC {u} 7 SESSION.CREATE {u}9 o v ALIAS {u}a RESERVE ID %d-a", now)
 	})
 
 	t.Run("values kept ready", func(t *testing.T) {

@@ -34,6 +34,8 @@ type reserving struct {
 	// routes are the aliases and the lookups' values, which say where each is reserved.
 	routes, aliases [][]byte
 	id              []byte
+	// hasTokens means that some alias or lookup comes with its own token. With oneHashSlot, all routes have the key's.
+	hasTokens, oneHashSlot bool
 }
 
 func isReserve(word []byte) bool { return is(word, "RESERVE") }
@@ -95,6 +97,7 @@ func (v *reserving) add(cmd *command, words [][]byte) (understood bool) {
 		case name == "ID":
 			v.id = args[0]
 		case name == "ALIAS" && !isReserve(args[1]):
+			v.hasTokens = true
 			w.Options = append(w.Options, v.server.cfg.Client.Raw().Reserved(string(words[1]), string(args[0]), string(args[1])))
 		case name == "ALIAS":
 			w.Options, v.routes = append(w.Options, client.Alias(string(args[0]))), append(v.routes, args[0])
@@ -103,6 +106,8 @@ func (v *reserving) add(cmd *command, words [][]byte) (understood bool) {
 			w.Options = append(w.Options, client.LookupTag(string(args[0]), string(args[1])))
 			if isReserve(args[2]) {
 				v.routes = append(v.routes, args[1])
+			} else {
+				v.hasTokens = true
 			}
 		case name == "UNALIAS":
 			w.Options = append(w.Options, client.Unalias(string(args[0])))
@@ -117,10 +122,17 @@ func (v *reserving) add(cmd *command, words [][]byte) (understood bool) {
 	return true
 }
 
-var noOwnID = failure("ERR only SESSION.PUT can have both an ID and RESERVE for another hash slot: leave the ID to the proxy")
+var (
+	noOwnID  = failure("ERR only SESSION.PUT can have both an ID and RESERVE for another hash slot: leave the ID to the proxy")
+	noAtomID = failure("ERR SESSION.ATOMIC cannot have both an ID and RESERVE: leave the ID to the proxy")
+)
 
-func (v *reserving) send(c *conn, ctx context.Context, cmd *command, _ [][]byte) ([]byte, error) {
-	if v.id != nil && cmd.Name != "SESSION.PUT" {
+func (v *reserving) send(c *conn, ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
+	// Only a put is remembered under its ID without its tokens, which differ from one attempt to the next.
+	asItIs := v.id != nil && cmd.Name != "SESSION.PUT"
+	if asItIs && cmd.Name == "SESSION.ATOMIC" {
+		return noAtomID, nil
+	} else if asItIs && !v.oneHashSlot {
 		return noOwnID, nil
 	}
 	if err := c.awaitHolders(ctx, true, v.aliases...); err != nil {
@@ -128,6 +140,9 @@ func (v *reserving) send(c *conn, ctx context.Context, cmd *command, _ [][]byte)
 	}
 	ctx, done := c.afterDeparted(ctx)
 	defer done()
+	if asItIs {
+		return v.sendAsItIs(c, ctx, cmd, words)
+	}
 	return asReply(c.sendWrite(ctx, func(ctx context.Context) ([]byte, error) {
 		fleet, w := c.server.cfg.Fleet, v.writes[0]
 		if cmd.Name == "SESSION.ATOMIC" {
@@ -136,6 +151,33 @@ func (v *reserving) send(c *conn, ctx context.Context, cmd *command, _ [][]byte)
 		w.Options = append(slices.Clip(w.Options), client.ID(string(v.id)))
 		return fleet.WriteAliased(ctx, w)
 	}))
+}
+
+// sendAsItIs has the voter reserve in the write itself. That cannot end a reservation for a key of another hash slot, so the Go client does first.
+// The write is sent even if an alias is taken, since an earlier attempt with its ID may have been applied.
+func (v *reserving) sendAsItIs(c *conn, ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
+	aliases := make([]string, len(v.aliases))
+	for i, alias := range v.aliases {
+		aliases[i] = string(alias)
+	}
+	_, refusal := c.sendWrite(ctx, func(ctx context.Context) ([]byte, error) {
+		_, err := c.server.cfg.Client.Reserve(ctx, string(words[1]), aliases...)
+		return nil, err
+	})
+	if errors.Is(refusal, client.ErrUnavailable) || errors.Is(refusal, client.ErrLost) {
+		return nil, refusal
+	} else if !c.maySend() {
+		return nil, errAbandoned
+	}
+	reply, err := c.send(ctx, cmd, words)
+	switch {
+	case !isError(reply) || firstWord(reply) != "REVOKED":
+	case errors.Is(refusal, client.ErrAliasTaken):
+		return asReply(nil, refusal)
+	case len(aliases) > 0 && !v.hasTokens: // it was taken at an earlier attempt, or in between
+		return asReply(nil, client.ErrAliasTaken)
+	}
+	return reply, err
 }
 
 // lookUpIn returns the sender of a SESSION.LOOKUP. A session of another database is as good as none.
@@ -160,7 +202,7 @@ func keyOf(description []byte) []byte { return textOf(elements(description)[0]) 
 // asReply turns the Go client's refusals into error replies. It leaves the errors that conclude must act on.
 func asReply(reply []byte, err error) ([]byte, error) {
 	is := func(kind error) bool { return errors.Is(err, kind) }
-	if err == nil || is(client.ErrUnknown) || is(client.ErrLost) || is(client.ErrUnavailable) {
+	if err == nil || is(client.ErrUnknown) || is(errHalfDone) || is(client.ErrLost) || is(client.ErrUnavailable) {
 		return reply, err
 	}
 	if taken, named := errors.AsType[*client.AliasError](err); named { // whose key may be another database's

@@ -20,7 +20,7 @@ import (
 )
 
 func TestReadsAndDeletesOfSeveralHashSlotsAreSplit(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
+	play(t, Config{Unordered: true}, func(s *stage) {
 		p := s.connect()
 		p.send("MGET a b {a}x", "EXISTS a b a", "UNLINK a {a}x")
 		s.answer("MGET b", "*1 $1 2")

@@ -1,12 +1,16 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
 )
@@ -50,7 +54,7 @@ type consumer struct {
 	offers chan *page
 	stop   context.CancelFunc
 	ended  chan struct{}
-	err    error  // is set before it has ended
+	err    error  // is set before it has ended. A consumer that has failed stays, since no read may be waiting
 	losses uint64 // how many had been found when it began
 	idle   *time.Timer
 }
@@ -68,7 +72,10 @@ func (s *Server) consumer(name consumerName, prefix string) *consumer {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	losses := s.cfg.Fleet.Losses()
-	if k := all.byName[name]; k != nil && k.losses == losses && k.idle.Reset(idleTime) {
+	if len(all.byName) >= maxConsumers {
+		maps.DeleteFunc(all.byName, func(_ consumerName, k *consumer) bool { return isClosed(k.ended) })
+	}
+	if k := all.byName[name]; k != nil && k.losses == losses && !isClosed(k.ended) && k.idle.Reset(idleTime) {
 		return k
 	} else if k != nil {
 		k.stop()
@@ -92,7 +99,7 @@ func (s *Server) consumer(name consumerName, prefix string) *consumer {
 		stop()
 		all.mu.Lock()
 		defer all.mu.Unlock()
-		if all.byName[name] == k {
+		if all.byName[name] == k && (k.err == errAbandoned || errors.Is(k.err, context.Canceled)) {
 			delete(all.byName, name)
 		}
 		close(k.ended)
@@ -157,6 +164,44 @@ func (all *consumers) end(name consumerName) {
 	}
 }
 
+// takeFailure returns the error with which a consumer has ended, once. ErrNotFound stays until the consumer is begun again.
+func (all *consumers) takeFailure(name consumerName) error {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	k := all.byName[name]
+	if k == nil || !isClosed(k.ended) {
+		return nil
+	}
+	if !errors.Is(k.err, client.ErrNotFound) {
+		delete(all.byName, name)
+	}
+	return k.err
+}
+
+// isLacking asks whether some group still lacks a consumer, since a program may have subscribed it again, through any proxy.
+func (c *conn) isLacking(name consumerName, longest time.Duration) (lacking, known bool) {
+	ctx, cancel := context.WithTimeout(c.stretch.ctx, longest)
+	defer cancel()
+	fleet, command := c.server.cfg.Fleet, []byte("EVENTS.VERSION")
+	if name.expiries {
+		command = []byte("EXPIRED.VERSION")
+	}
+	asking, ctx := errgroup.WithContext(ctx)
+	for _, anchor := range fleet.Anchors() {
+		asking.Go(func() error {
+			version, err := c.sendRead(ctx, func() ([]byte, error) {
+				return fleet.ReadGroup(ctx, [][]byte{command, []byte(anchor), []byte(name.name)})
+			})
+			if bytes.Equal(version, null) {
+				return client.ErrNotFound
+			}
+			return err
+		})
+	}
+	err := asking.Wait()
+	return err == client.ErrNotFound, err == nil
+}
+
 var noEvents = array(bulk("0"), integer(0), array())
 
 func (f family) read(c *conn, args [][]byte) []byte {
@@ -168,7 +213,17 @@ func (f family) read(c *conn, args [][]byte) []byte {
 	if c.stretch.ctx.Err() != nil { // the commands before it may not have ended
 		return c.conclude(nil, c.unlessAbandoned(client.ErrUnavailable))
 	}
-	k := c.server.consumer(f.named(c, args[1]), c.prefix())
+	name, longest := f.named(c, args[1]), min(c.server.cfg.Timeout/2, idleTime/2)
+	if err := c.server.consumers.takeFailure(name); errors.Is(err, client.ErrNotFound) {
+		if lacking, known := c.isLacking(name, longest); lacking {
+			return c.conclude(asReply(nil, err))
+		} else if !known {
+			return c.conclude(noEvents, nil)
+		}
+	} else if err != nil {
+		return c.conclude(asReply(nil, err))
+	}
+	k := c.server.consumer(name, c.prefix())
 	if k == nil {
 		return failure("ERR this proxy is reading too many consumers")
 	}
@@ -178,9 +233,10 @@ func (f family) read(c *conn, args [][]byte) []byte {
 		return c.conclude(p.reply, nil)
 	case <-k.ended:
 		if !errors.Is(k.err, context.Canceled) {
+			_ = c.server.consumers.takeFailure(name)
 			return c.conclude(asReply(nil, k.err))
 		}
-	case <-time.After(min(block, c.server.cfg.Timeout/2, idleTime/2)):
+	case <-time.After(min(block, longest)):
 	case <-c.stretch.ctx.Done():
 	}
 	return noEvents

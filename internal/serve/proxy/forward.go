@@ -5,16 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/frontend/resp"
-	"example.com/muster/internal/serve/replies"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -34,16 +31,19 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	case cmd.Name == "SESSION.LOOKUP":
 		send = lookUpIn(c.prefix())
 	case cmd.Name == "LOOKUP.RESERVE": // it can have no link, since its ID is not kept under its first word
-	case v != nil && (v.id == nil || len(r.hashSlots) > 1): // otherwise the voter reserves in the write itself, and so under its ID
-		send = v.send
+	case v != nil:
+		v.oneHashSlot, send = len(r.hashSlots) == 1, v.send
 	case len(r.hashSlots) == 1 && r.writes:
 		r.link = c.linkFor(&r, words)
 	case len(r.hashSlots) == 1:
 		r.words, r.resp3 = words, resp3
 	case cmd.Traits&resp.AllKeys != 0:
-		turns := map[int]*turn{}
+		turns, atOneInstant := map[int]*turn{}, !r.writes && !c.sequence.unordered
 		r.turns = turns
 		send = func(c *conn, ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
+			if atOneInstant {
+				return c.readSnapshot(ctx, cmd, words[1:], turns)
+			}
 			return c.sendApart(ctx, cmd, words, turns)
 		}
 	default:
@@ -116,12 +116,12 @@ func (c *conn) sendBy(ctx context.Context, cmd *command, call func(context.Conte
 func (c *conn) sendWrite(ctx context.Context, write func(context.Context) ([]byte, error)) ([]byte, error) {
 	began := time.Now()
 	reply, err := write(ctx)
-	if !errors.Is(err, client.ErrOverloaded) {
+	if !wasHeldBack(err) {
 		return reply, err
 	}
 	ctx, cancel := context.WithDeadline(ctx, began.Add(longestWrite))
 	defer cancel()
-	for errors.Is(err, client.ErrOverloaded) && ctx.Err() == nil {
+	for wasHeldBack(err) && ctx.Err() == nil {
 		time.Sleep(overloadPause)
 		if !c.maySend() {
 			break
@@ -131,10 +131,15 @@ func (c *conn) sendWrite(ctx context.Context, write func(context.Context) ([]byt
 	return reply, err
 }
 
+// wasHeldBack reports whether a write may be made anew. One that has several steps may have met an overload after some of them.
+func wasHeldBack(err error) bool {
+	return errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrUnknown) && !errors.Is(err, client.ErrLost)
+}
+
 // Like client.ErrUnknown, these leave nothing true to say to the program.
 var (
 	errReplyLost = errors.New("the write was applied, and the values in its reply were lost in a failover")
-	errHalfDone  = errors.New("only some of the keys were deleted")
+	errHalfDone  = errors.New("only some of its keys were written")
 )
 
 // conclude returns the reply to a command. If none would be true, it ends the connection and returns nil.
@@ -163,7 +168,12 @@ func (c *conn) conclude(reply []byte, err error) []byte {
 		c.giveUp()
 		return nil
 	}
-	if s.cfg.LoginRefused != nil && errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "WRONGPASS") {
+	why := c.withoutPrefixes(err.Error())
+	switch {
+	case !errors.Is(err, client.ErrRejected):
+	case !strings.Contains(why, "WRONGPASS") && !strings.Contains(why, "NOAUTH"): // a mistake, which stops no later command
+		return c.conclude(failure("ERR "+strings.TrimPrefix(why, client.ErrRejected.Error()+": ")), nil)
+	case s.cfg.LoginRefused != nil && strings.Contains(why, "WRONGPASS"):
 		s.cfg.LoginRefused()
 	}
 	// The first word is not TRYAGAIN or CLUSTERDOWN. On those a library may resend
@@ -171,107 +181,13 @@ func (c *conn) conclude(reply []byte, err error) []byte {
 	c.noteFailure(err)
 	s.metrics.unavailable.Inc()
 	s.warn("a command was not applied", "client", c.socket.RemoteAddr(), "error", err)
-	return failure("ERR not applied: " + err.Error())
+	return failure("ERR not applied: " + why)
 }
 
-// A part is the keys of a command that have one hash slot.
-type part struct {
-	words     [][]byte
-	positions []int // of its keys among all the command's
-	reply     []byte
-	err       error
-}
-
-var tooManyValues = failure("ERR the values take more than 16 MiB: ask for fewer keys")
-
-// sendApart performs an MGET, EXISTS, DEL or UNLINK as one command for each hash slot, all at once.
-func (c *conn) sendApart(ctx context.Context, cmd *command, words [][]byte, turns map[int]*turn) ([]byte, error) {
-	keys, parts := words[1:], map[int]*part{}
-	for position, key := range keys {
-		hashSlot := keyspace.HashSlot(key)
-		if parts[hashSlot] == nil {
-			parts[hashSlot] = &part{words: words[:1:1]}
-		}
-		p := parts[hashSlot]
-		p.words, p.positions = append(p.words, key), append(p.positions, position)
+// withoutPrefixes takes the databases' prefixes off the keys that an error quotes.
+func (c *conn) withoutPrefixes(text string) string {
+	for _, prefix := range c.server.cfg.Databases {
+		text = strings.ReplaceAll(text, strings.TrimSuffix(strconv.Quote(prefix), `"`), `"`)
 	}
-
-	var sending sync.WaitGroup
-	var received, kept atomic.Int64
-	for hashSlot, p := range parts {
-		sending.Go(func() {
-			turns[hashSlot].await()
-			ctx, done := ctx, func() {}
-			if cmd.writes() {
-				ctx, done = c.afterDeparted(ctx)
-			}
-			defer done()
-			if !c.maySend() {
-				p.err = errAbandoned
-				return
-			}
-			p.reply, p.err = c.send(ctx, cmd, p.words)
-			if p.err == nil { // after a failure, conclude decides whether the connection goes on
-				turns[hashSlot].end()
-			}
-			size := int64(len(p.reply))
-			if !cmd.writes() && (received.Add(size) > maxValues || c.broken()) {
-				p.reply, size = tooManyValues, 0
-			}
-			kept.Add(size)
-			c.out.hold(size)
-		})
-	}
-	sending.Wait()
-	defer c.out.hold(-kept.Load())
-	reply, err := join(cmd, parts, len(keys))
-	if err == nil && !cmd.writes() && c.broken() {
-		return nil, nil // some values may have been dropped
-	}
-	return reply, err
-}
-
-// join makes one reply of the parts' counts, or of their values.
-func join(cmd *command, parts map[int]*part, keys int) ([]byte, error) {
-	var count int64
-	var refusal []byte
-	var errs []error
-	values := make([][]byte, keys)
-	for _, p := range parts {
-		switch {
-		case p.err != nil:
-			errs = append(errs, p.err)
-		case isError(p.reply):
-			refusal = p.reply
-		case p.reply[0] == ':':
-			_, n, _ := replies.Header(p.reply)
-			count += n
-		default:
-			for i, value := range elements(p.reply) {
-				values[p.positions[i]] = value
-			}
-		}
-	}
-	switch err := gravest(errs); {
-	case cmd.writes() && count > 0 && (err != nil || refusal != nil):
-		return nil, errors.Join(errHalfDone, err)
-	case err != nil || refusal != nil:
-		return refusal, err
-	case values[0] == nil:
-		return integer(count), nil
-	}
-	return array(values...), nil
-}
-
-// gravest chooses the error that conclude must act on.
-func gravest(errs []error) error {
-	for _, kind := range [...]error{client.ErrLost, client.ErrUnknown, errReplyLost, errAbandoned} {
-		if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, kind) }); i >= 0 {
-			return errs[i]
-		}
-	}
-	if len(errs) == 0 {
-		return nil
-	}
-	return errs[0]
+	return text
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/serve/replies"
 )
 
 // GETs that follow each other on an ordered connection would take a round trip each. But no value changes without its version,
@@ -146,11 +145,7 @@ func (s *sighting) Take(reply []byte, err error) {
 		g.passes, s.err = mostPasses, err
 		return
 	}
-	value, version := null, int64(0)
-	if fields := elements(reply); len(fields) > 1 {
-		value = fields[0]
-		_, version, _ = replies.Header(fields[1])
-	}
+	value, version := valueAndVersion(reply)
 	s.unchanged = version != 0 && version == g.version
 	g.passes, g.version, g.size = g.passes+1, version, len(value)
 	if s.keeps {

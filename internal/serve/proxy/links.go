@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -65,7 +64,7 @@ func (c *conn) sendLinked(r *request, before *job) (settled bool) {
 	defer done()
 	r.sent = time.Now()
 	reply, err := c.server.cfg.Fleet.WriteLinked(ctx, l.words, l.Link, earlier)
-	if errors.Is(err, client.ErrOverloaded) || earlier != nil && isOutOfTurn(reply) {
+	if wasHeldBack(err) || earlier != nil && isOutOfTurn(reply) {
 		l.broken.Store(true)
 		return false
 	}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"hash/fnv"
 	"slices"
 	"strconv"
 	"strings"
@@ -306,22 +304,6 @@ func total(all []found) []byte {
 	return integer(count)
 }
 
-// A cursor of SCAN holds all that there is to remember, so it is good on any connection to any proxy. If the
-// map has changed or the group has been restored, the scan starts again: SCAN may return a key twice. Clients keep cursors in 63 bits.
-//
-//	| 0 | hash of the anchors, XOR the tag of that group's cursor (23) | index of an anchor (14) | its row (26) |
-//
-// The tag has no room of its own. A changed hash leaves a wrong one, so the group refuses that cursor.
-const mapBits, indexBits, rowBits = session.CursorTagBits, 14, session.CursorRowBits
-
-func hashOf(anchors []string) uint64 {
-	h := fnv.New64a()
-	for _, anchor := range anchors {
-		fmt.Fprintln(h, anchor)
-	}
-	return h.Sum64()%(1<<mapBits-1) + 1
-}
-
 func (c *conn) scan(args [][]byte) []byte {
 	cursor, err := strconv.ParseUint(string(args[0]), 10, 64)
 	if err != nil {
@@ -359,10 +341,9 @@ func (c *conn) scanFrom(cursor uint64, q query) ([]byte, error) {
 		return c.findInHashSlot(cursor, q)
 	}
 	anchors := c.server.cfg.Fleet.Anchors()
-	hash, index, row := hashOf(anchors), cursor>>rowBits%(1<<indexBits), cursor%(1<<rowBits)
-	tag := cursor>>(indexBits+rowBits) ^ hash
-	if tag >= 1<<mapBits || tag != 0 && row == 0 || index >= uint64(len(anchors)) {
-		index, tag, row = 0, 0, 0
+	index, tag, row, whole := unpackCursor(cursor, anchors)
+	if !whole {
+		return nil, errRoundedCursor
 	}
 	page, next, err := c.page(anchors[index], tag<<rowBits|row, q)
 	if r, _ := errors.AsType[refusal](err); row != 0 && strings.Contains(string(r), string(resp.OldCursor)) {
@@ -384,7 +365,7 @@ func (c *conn) scanFrom(cursor uint64, q query) ([]byte, error) {
 	}
 	cursor = 0
 	if index < uint64(len(anchors)) {
-		cursor = ((hash^next>>rowBits)<<indexBits|index)<<rowBits | next%(1<<rowBits)
+		cursor = packCursor(index, next>>rowBits, next%(1<<rowBits), anchors)
 	}
 	return page.withCursor(cursor), nil
 }

@@ -67,7 +67,7 @@ func TestAListingNeverLeavesOutAGroup(t *testing.T) {
 		s.answer(whole("a", "0"), pageOf("0", "x"))
 		s.giveUp(whole("b", "0"))
 		p.expect("nothing")
-		s.fail(whole("b", "0"), client.ErrRejected)
+		s.fail(whole("b", "0"), fmt.Errorf("%w: WRONGPASS", client.ErrRejected))
 		p.expect("-ERR not applied...")
 	})
 }

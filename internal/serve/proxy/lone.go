@@ -94,7 +94,7 @@ func (c *conn) beginAlone(cmd *command, words [][]byte) bool {
 // isIdle reports whether the command that is being read is all that the connection has, and has had no trouble.
 func (c *conn) isIdle() bool {
 	more := len(c.input.unparsed()) > 0 || c.in.cutShort || c.pipeline.ahead > 0
-	if failedAt := c.sequence.failedAt.Load(); failedAt != nil && !c.in.arrived.After(*failedAt) {
+	if c.failedSince(c.in.arrived) {
 		return false
 	}
 	return !more && !c.timedOut.Load() && c.server.cfg.Timeout > 2*readAheadAfter && c.out.isEmpty() && c.jobs.isEmpty() && c.maySend()

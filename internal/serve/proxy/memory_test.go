@@ -138,10 +138,10 @@ func TestAConnectionThatIsClosedWaitsForNothing(t *testing.T) {
 
 func TestRepliesThatWouldBeTooLargeAreRefused(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
-		value, key := array(bulk(strings.Repeat("v", session.MaxValue))), bulk(kilobyte)
+		value, key := array(bulk(strings.Repeat("v", session.MaxValue)), integer(1)), bulk(kilobyte)
 		page := array(bulk("1"), array(slices.Repeat([][]byte{key}, 256)...))
 		s.automatic = func(call string) (string, error) {
-			if strings.HasPrefix(call, "MGET") {
+			if strings.HasPrefix(call, "SESSION.GET") {
 				return string(value), nil
 			}
 			return string(page), nil // and so on for ever

@@ -147,8 +147,8 @@ func TestALostWriteIsLoggedAndClosesEveryConnection(t *testing.T) {
 		p, idle, busy := s.connect(), s.connect(), s.connect()
 		busy.send("SET b 1", "SET b 2")
 		p.send("MGET a c")
-		s.fail("MGET c", client.ErrUnavailable)
-		s.fail("MGET a", client.ErrMaybeLost)
+		s.fail("SESSION.GET c", client.ErrUnavailable)
+		s.fail("SESSION.GET a", client.ErrMaybeLost)
 		s.answer("once SET b 1", "+OK")
 		s.expectCalls()
 		for _, each := range []*program{p, idle, busy} {

@@ -157,11 +157,20 @@ func (c *conn) takeOver(args [][]byte) func(context.Context) ([]byte, error) {
 	if tags != nil {
 		filter.Where = client.And(tags...)
 	}
+	return listTaken(database, func(ctx context.Context) ([]client.Info, error) {
+		return client.Bytes(c.server.cfg.Client).TakeOver(ctx, filter, func(client.Info) string { return heir })
+	})
+}
+
+// listTaken returns the call of a take-over. An overload may end that half way, so its reply covers all the calls so far.
+func listTaken(database string, takeOver func(context.Context) ([]client.Info, error)) func(context.Context) ([]byte, error) {
+	var taken []client.Info
 	return func(ctx context.Context) ([]byte, error) {
-		taken, err := client.Bytes(c.server.cfg.Client).TakeOver(ctx, filter, func(client.Info) string { return heir })
+		more, err := takeOver(ctx)
+		taken = append(taken, more...)
 		switch {
 		case err != nil && len(taken) > 0:
-			return nil, errors.Join(client.ErrUnknown, err)
+			return nil, errors.Join(errHalfDone, err)
 		case errors.Is(err, client.ErrFenced):
 			return heirIsFenced, nil
 		}

@@ -85,9 +85,11 @@ func (c *conn) takeTurn(r *request, before *job, beforeHasEnded bool) {
 }
 
 // isBehindFailure reports whether a write came before its program can have seen an error that one Redis never gives.
-func (c *conn) isBehindFailure(r *request) bool {
+func (c *conn) isBehindFailure(r *request) bool { return r.writes && c.failedSince(r.arrived) }
+
+func (c *conn) failedSince(arrived time.Time) bool {
 	failedAt := c.sequence.failedAt.Load()
-	return r.writes && failedAt != nil && !r.arrived.After(*failedAt)
+	return failedAt != nil && !arrived.After(*failedAt)
 }
 
 // renew gives a whole timeout to a request that has spent its own behind jobs which were answered. It is still overdue as before.

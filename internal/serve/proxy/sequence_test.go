@@ -15,13 +15,15 @@ func TestAConnectionsCommandsTakeEffectInTheOrderSent(t *testing.T) {
 		s.connect().send("SET data 1", "SET flag 1", "GET a", "GET b", "GET a", "DEL a b", "MULTI", "INCR c", "EXEC", "MGET a b", "GET a", "GET a")
 		for _, calls := range [][]string{
 			{"once SET data 1"}, {"once SET flag 1"}, {"GET a"}, {"GET b"}, {"GET a"}, {"once DEL a", "once DEL b"},
-			{"together INCR c"}, {"MGET a", "MGET b"},
+			{"together INCR c"}, {"SESSION.GET a", "SESSION.GET b"}, {"SESSION.GET a", "SESSION.GET b"},
 		} {
 			for i, call := range calls {
 				s.expectCalls(calls[i:]...)
 				reply := ":1"
-				if strings.HasPrefix(call, "together") || strings.HasPrefix(call, "MGET") {
+				if strings.HasPrefix(call, "together") {
 					reply = "*1 :1"
+				} else if strings.HasPrefix(call, "SESSION.GET") {
+					reply = "*2 $1 v :1"
 				}
 				s.answer(call, reply)
 			}

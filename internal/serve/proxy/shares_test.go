@@ -18,7 +18,7 @@ func TestCommandsOverADeadGroupLeaveAHealthyOneItsShare(t *testing.T) {
 		}
 		for range groupWork/(2*dead.Len()) + 1 {
 			s.connect().sendBytes([]byte("*1002\r\n$4\r\nMGET\r\n$1\r\na\r\n" + dead.String()))
-			s.answer("MGET a", "*1 $-1")
+			s.answer("SESSION.GET a", "*-1")
 		}
 		s.connect().send("INCR a")
 		s.answer("once INCR a", ":1")

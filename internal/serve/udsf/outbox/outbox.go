@@ -114,7 +114,7 @@ func call[T any](ctx context.Context, f func() (T, error)) (none T, _ error) {
 	}
 	for {
 		result, err := f()
-		if !errors.Is(err, client.ErrOverloaded) || !sbi.Sleep(ctx, 50*time.Millisecond) {
+		if !errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnknown) || !sbi.Sleep(ctx, 50*time.Millisecond) {
 			return result, err
 		}
 	}
