@@ -159,6 +159,9 @@ func (q *request) subscriptionChange(old *item, text []byte) (c change, _ error)
 	} else if err != nil {
 		return c, err
 	}
+	if err := q.awaitPending(former, s); err != nil {
+		return c, err
+	}
 	c.Record = record.New(q.stamp, binfmt.JSON(s), record.JSONPart(sinceBlock, binfmt.JSON(s.since)), record.Part{ID: nonceBlock, Data: []byte(s.nonce)})
 	for key := range s.since {
 		c.options = append(c.options, client.LookupTag(q.prefix+watchesTag, key))
