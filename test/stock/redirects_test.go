@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"example.com/muster/client"
@@ -53,16 +54,28 @@ func TestEveryLibraryFollowsANewLeaderOnIPv6(t *testing.T) {
 }
 
 // A program that only ever watches learns of a move from nothing but the redirect of its WATCH.
-func TestRedisPyFollowsAWatchedKeyToAnotherGroup(t *testing.T) {
+func TestALibraryFollowsAWatchedKeyToAnotherGroup(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2})
+	f := rigtest.New(t, rig.Options{Groups: 3})
 	f.Boot()
-	python := open(t, "redis-py", f.Config.Addr(0, 0))
-	increment := func() error {
-		_, err := python.do("increment", "a")
-		return err
+	php := open(t, "phpredis", f.Config.Addr(0, 0))
+	do := func(steps ...string) error {
+		for _, step := range steps {
+			if _, err := php.do(strings.Fields(step)...); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
-	f.Await("a transaction runs", increment)
+	transact := func() error { return do("unwatch", "watch a", "commit a 1") }
+	f.Await("a transaction runs", transact)
 	f.MustRun("move", "--key", "a", "--to", "0")
-	f.Await("a transaction runs after the move", increment)
+	f.Await("a transaction runs after the move", transact)
+
+	f.Await("it watches", func() error { return do("watch a") })
+	f.MustRun("move", "--key", "a", "--to", "1")
+	if err := do("read a"); err == nil {
+		t.Error("it has followed the key, and left its WATCH behind")
+	}
+	f.Await("a transaction runs after the second move", transact)
 }

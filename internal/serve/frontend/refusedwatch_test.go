@@ -123,8 +123,8 @@ func TestOnlyGoRedisGetsNoRedirectAndOnlyWithinAWatch(t *testing.T) {
 		{"go-redis(,go1.26)", "watch k, unwatch", "get k", "-MOVED"},
 		{"smf", "ping", "watch k", "-TRYAGAIN"},
 		{"smf", "watch k", "get k", "-TRYAGAIN"},
-		{"redis-py", "ping", "WATCH k", "-MOVED"},
-		{"redis-py", "WATCH k", "GET k", "-MOVED"},
+		{"rueidis", "ping", "WATCH k", "-MOVED"},
+		{"rueidis", "WATCH k", "GET k", "-MOVED"},
 	} {
 		s, b := newService(1, Config{})
 		w := dial(s)

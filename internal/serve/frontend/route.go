@@ -54,6 +54,7 @@ func (c *Conn) redirect(e resp.Encoder, hashSlot int) {
 	if c.order.unordered {
 		where += " " + strconv.Itoa(group)
 	}
+	e.KeepWatcher = e.KeepWatcher && c.watches.anyHasLeft(c.service)
 	e.Moved(hashSlot, where)
 }
 

@@ -32,7 +32,7 @@ func (c *Conn) watch(cmd *command, call *resp.Call) outcome {
 		call.Fail("ERR WATCH inside MULTI is not allowed")
 		return answered
 	}
-	if c.library.dropsWatches {
+	if !c.library.mayWatch() {
 		call.Fail(cannotWatch)
 		return answered
 	}
@@ -78,6 +78,12 @@ func (w *watches) record(res *session.Result) {
 		w.versions[string(res.Key)] = res.Version
 		w.bytes += len(res.Key) + 2*wordOverhead
 	}
+}
+
+// mayLeaveItsWatch reports whether a redirect could take the client to another voter with its WATCH left here. phpredis follows one in
+// silence, and then sends its transaction there. It gives no name, and speaks only version 2 of the protocol.
+func (c *Conn) mayLeaveItsWatch() bool {
+	return len(c.watches.versions) > 0 && !c.library.named && !c.resp3
 }
 
 // anyHasLeft reports whether a watched key has moved to another group.

@@ -23,12 +23,18 @@ async function connect() {
   });
 }
 
-let appends;
+let appends, node;
 
 const verbs = {
   set: (c, key, value) => c.set(key, value),
   get: (c, key) => c.get(key),
   watch: (c, key) => (DISGUISED ? c.call("WATCH", key) : c.watch([key])),
+  async hold(c, key) {
+    node = library === "node-redis" ? await c.getNodeClientForKey(key) : c;
+    return node.watch([key]);
+  },
+  read: (_, key) => node.get(key),
+  commit: (_, key, value) => node.multi().set(key, value).exec(),
   beginAppends(c, key, letters) {
     appends = c.pipeline([...letters].map((letter) => ["rpush", key, letter])).exec();
   },

@@ -12,8 +12,17 @@ while ($line = fgets(STDIN)) {
         if (getenv('REPLICAS')) {
             $client->setOption(RedisCluster::OPT_SLAVE_FAILOVER, RedisCluster::FAILOVER_DISTRIBUTE_SLAVES);
         }
-        echo '=' . $client->$verb(...$args) . "\n";
+        $result = match ($verb) {
+            'hold' => $client->watch($args[0]),
+            'read' => $client->get($args[0]),
+            'commit' => json_encode($client->multi()->set(...$args)->exec()),
+            default => $client->$verb(...$args),
+        };
+        echo $result === false && $verb != 'get' ? 'false: ' . $client->getLastError() : "=$result", "\n";
     } catch (Exception $e) {
         echo $e->getMessage(), "\n";
+        if ($verb == 'hold') {
+            $client = null; // a connection that was lost while it watched is never made again
+        }
     }
 }

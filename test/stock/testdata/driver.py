@@ -10,16 +10,18 @@ if "REPLICAS" in os.environ:
 if "AUTHORITY" in os.environ:
     options.update(ssl=True, ssl_ca_certs=os.environ["AUTHORITY"], ssl_certfile=os.environ["CERTIFICATE"])
 
-def increment(key):
-    with client.pipeline(transaction=True) as p:
-        p.watch(key)
-        n = int(p.get(key) or 0) + 1
-        p.multi()
-        p.set(key, n)
-        p.execute()
-        return n
+def hold(key):
+    global held
+    held = client.pipeline(transaction=True)
+    return held.watch(key)
 
-verbs = {"set": lambda *a: client.set(*a), "get": lambda key: client.get(key), "increment": increment}
+def commit(key, value):
+    with held:
+        held.multi()
+        held.set(key, value)
+        return held.execute()
+
+verbs = {"set": lambda *a: client.set(*a), "get": lambda key: client.get(key), "hold": hold, "read": lambda key: held.get(key), "commit": commit}
 for line in sys.stdin:
     verb, *args = line.split()
     try:

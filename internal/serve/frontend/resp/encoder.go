@@ -11,6 +11,8 @@ type Encoder struct {
 	resp3 bool
 	// NoRedirects has Moved answer TRYAGAIN, for a client that would take a redirect for success.
 	NoRedirects bool
+	// KeepWatcher has Moved answer CLUSTERDOWN, for a client that would follow a redirect and leave its WATCH behind.
+	KeepWatcher bool
 	// KeepBrackets has Moved write an IPv6 address as Go does, for the Go client. Redis writes no brackets.
 	KeepBrackets bool
 	codec        *Codec
@@ -139,10 +141,16 @@ func (e Encoder) Fail(f Failure, more ...string) {
 // reloadAndWatchAgain begins the error that takes the place of a redirect. An address follows it.
 const reloadAndWatchAgain = "TRYAGAIN go-redis could take a redirect within Watch for success: call ReloadState, and Watch again. The key is served at "
 
+// unwatchFirst is the same for KeepWatcher. After most other words, phpredis would say that the key is absent.
+const unwatchFirst = "CLUSTERDOWN the watched keys are no longer served here: send UNWATCH, and start again from WATCH. The key is served at "
+
 // Moved redirects the client.
 func (e Encoder) Moved(hashSlot int, addr string) {
 	if e.NoRedirects {
 		e.Fail(reloadAndWatchAgain, addr)
+		return
+	} else if e.KeepWatcher {
+		e.Fail(unwatchFirst, addr)
 		return
 	}
 	if !e.KeepBrackets && strings.HasPrefix(addr, "[") {

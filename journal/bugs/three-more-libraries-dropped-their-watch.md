@@ -1,0 +1,29 @@
+# redis-py, phpredis and Lettuce dropped their `WATCH` too
+
+**Found by** an independent tester (a model), with redis-py 7.4 on real processes. We then checked every library that the manual names.
+
+**How it showed.** A confirmed `INCRBY` was undone by a transaction that had watched the key, when the leader was killed, restarted or paused. Under load, 44 of 1,529 commits repeated an earlier value.
+
+**Cause.** As with [ioredis](ioredis-drops-its-watch.md), the library sends the transaction on a connection that has no watch.
+
+| library | its source | in a failover | now |
+|---|---|---|---|
+| redis-py 7.4.0 | its cluster transaction, new in 6.1, changes connection in silence | lost the update | refused from version 6, or with no version |
+| phpredis 5.3.7, and the source of 6.3 | notices a lost connection, but follows a redirect of any command and then sends `MULTI` there | lost the update when the leader was deposed | is not redirected while it watches |
+| Lettuce, the source of 8.0 | connects again by itself, and keeps no record of a watch | not run, since no registry here has it | refused |
+| go-redis 9.24 | keeps to one connection, or begins again with a new `WATCH` | kept the update | served |
+| rueidis 1.0.80, with `Dedicated` | keeps to one connection | kept the update | served |
+| node-redis 6.4.0, with `getNodeClientForKey` | fails the transaction after connecting again | kept the update | served |
+| ioredis 6.2.0, iovalkey 0.4.0, GLIDE 2.6.2 | no newer release | | refused, as before |
+
+hiredis, libvalkey and redis-plus-plus use the proxy, which refuses every `WATCH`. The source of redis-py 8.2 looks mended, but we could not run it, so it is refused too.
+
+**Fix.** redis-py and Lettuce are refused by their names. phpredis gives none, and its connection looks like that of any program that writes the protocol itself.
+So a nameless connection in RESP2 gets `CLUSTERDOWN` in place of `MOVED` for as long as it watches, if its leader has changed or a watched key has left. phpredis turns that word into an exception. After `TRYAGAIN` it would say that the key is absent.
+
+**Cost.** Programs that watch with redis-py 6 or later, even with its client of one server, or with Lettuce, must use `IFVERSION`. A nameless client must send `UNWATCH`, or connect again, before it is redirected.
+
+**What remains.** phpredis can also reload its whole map after another group's redirect. If two groups fail over during one watch, and the program asks the other first, its transaction still goes to a new connection.
+Only refusing every nameless `WATCH` would stop that, which [was tried and undone](ioredis-drops-its-watch.md).
+
+**Tests.** `stock.TestNoLibraryLosesAnUpdateUnderItsWatch`, `stock.TestALibraryFollowsAWatchedKeyToAnotherGroup`, `frontend.TestLettuceAndRedisPyWithClusterTransactionsAreRefusedAWatch` and `frontend.TestAClientThatMayBePhpredisIsNotRedirectedAwayFromItsWatch`.
