@@ -23,4 +23,4 @@ A go-redis that was given another name still got `MOVED`. Withholding the redire
 So the rule goes by spelling. go-redis's `Watch` writes the command in lower case, which a program cannot change, and redis-py writes capitals.
 Another named library that writes lower case, and never reloads its map unasked, would be stuck as redis-py was. None is known to us.
 
-`stock.TestRedisPyFollowsAWatchedKeyToAnotherGroup` guards the other side.
+`stock.TestALibraryFollowsAWatchedKeyToAnotherGroup` guards the other side.
