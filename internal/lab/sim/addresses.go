@@ -22,6 +22,8 @@ type socket struct {
 	// private means that its bound address is valid only in a network of its
 	// own, as in a container. Only a name can lead to it, through a mapped port.
 	private bool
+	// closed means that a firewall drops new connections to it. Its process can still dial out.
+	closed bool
 }
 
 const wildcard = "0.0.0.0:7001"
@@ -122,7 +124,7 @@ func (n *Network) route(from *Process, entries ...roster.Process) (to []*Process
 			continue
 		}
 		for _, s := range [...]*socket{n.boundTo(from, entry), n.named[entry.Addr]} {
-			if s != nil {
+			if s != nil && !s.closed {
 				reach(s.listener)
 			}
 		}
@@ -134,7 +136,7 @@ func (n *Network) route(from *Process, entries ...roster.Process) (to []*Process
 // process completes no handshake, so it is as silent as one that has vanished
 // or is cut off. One that has only died has a neighbour to confirm it.
 func (n *Network) presence(from *Process, s *socket, boot roster.BootKey) roster.Presence {
-	if s == nil {
+	if s == nil || s.closed {
 		return roster.Unknown
 	}
 	switch p := s.listener; {

@@ -44,12 +44,12 @@ func (t *Transport) Probe(p roster.Process) {
 func (t *Transport) Locate(p roster.Process) {
 	self := t.id.Load().self
 	t.once(t.locating, p, func() func() {
-		atName, misleads := t.atName(p)
+		atName, leadsTo := t.atName(p)
 		atBound := roster.Unknown
-		if atName != roster.Alive && p.BoundFor(self) {
+		if atName != roster.Alive && leadsTo != boundAlone && p.BoundFor(self) {
 			atBound = t.lookAt(p.Bound, p.Boot, nil)
 		}
-		if misleads && atBound == roster.Alive {
+		if leadsTo == elsewhere && atBound == roster.Alive {
 			atName = roster.Gone // silence there is then no lost packet
 		}
 		return func() { t.receiver.Located(p, atName, atBound) }
@@ -72,22 +72,34 @@ func (t *Transport) once(running map[roster.Process]bool, p roster.Process, look
 	}()
 }
 
-// atName is for redirects, and is no evidence. In the usual case it spares the handshake: a name that stands for
-// the bound address alone is as good as that. It also reports whether DNS gives only other addresses, or has failed again.
-func (t *Transport) atName(p roster.Process) (_ roster.Presence, misleads bool) {
+// A destination is what DNS gives for a process's name.
+type destination int
+
+const (
+	boundAlone destination = iota
+	// elsewhere means that it gives only other addresses, or has failed again.
+	elsewhere
+	uncertain
+)
+
+// atName is for redirects and the choice of a leader, and is no evidence. Its handshake takes full packets each way, as a client's does.
+func (t *Transport) atName(p roster.Process) (roster.Presence, destination) {
 	name, wasFailing := fleet.PeerAddr(p.Addr), t.cfg.Names.Trouble() != nil
 	addrs, err := t.resolve(name)
-	if resolver.IsNotFound(err) {
-		return roster.Gone, true
-	}
-	if err != nil {
-		return roster.Unknown, wasFailing
-	}
 	hasBound := slices.ContainsFunc(addrs, func(addr netip.AddrPort) bool { return addr.String() == p.Bound })
-	if len(addrs) == 1 && hasBound && !t.id.Load().self.Displaces(p) {
-		return roster.Alive, false
+	switch {
+	case resolver.IsNotFound(err):
+		return roster.Gone, elsewhere
+	case err != nil && wasFailing:
+		return roster.Unknown, elsewhere
+	case err != nil:
+		return roster.Unknown, uncertain
+	case !hasBound:
+		return t.lookAt(name, p.Boot, nil), elsewhere
+	case len(addrs) == 1:
+		return t.lookAt(p.Bound, p.Boot, nil), boundAlone
 	}
-	return t.lookAt(name, p.Boot, nil), !hasBound
+	return t.lookAt(name, p.Boot, nil), uncertain
 }
 
 // lookAt makes a new connection, to see whether a boot key is there. Silence,

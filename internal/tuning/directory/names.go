@@ -23,6 +23,9 @@ const (
 // and certificates expect. But a name can lead to a copy of the leader, or to
 // where it ran before it moved. So every process checks the name of the leader
 // that it redirects to, and falls back on the bound address.
+//
+// A check makes a new connection, as a client must. A process can dial out from behind a closed port,
+// and its heartbeats pass where large packets are lost, so its old links show nothing.
 type Names [roster.MaxSlots]nameCheck
 
 type nameCheck struct {
@@ -33,19 +36,21 @@ type nameCheck struct {
 	silent   bool // the name gave no answer the last time
 	suspect  bool // the next check should come soon
 	passed   int  // checks in a row at which the name led to the process
+	reached  bool // the last one found it at either address
+	shutOut  bool // the last one found it at neither, though it is heard on its old links
 }
 
-// A name that has passed steadyAfter checks is checked steadyFactor times less often. Those are nearly all of an idle fleet's DNS queries.
+// A follower whose name has passed steadyAfter checks is checked steadyFactor times less often. Those are half of an idle fleet's DNS queries.
 const steadyAfter, steadyFactor = 6, 4
 
 // Check calls check if p's name is due for that. A name that is in doubt is checked sooner.
-func (n *Names) Check(clock *timers.Clock, p roster.Process, check func(roster.Process)) {
+func (n *Names) Check(clock *timers.Clock, p roster.Process, leads bool, check func(roster.Process)) {
 	c, period := &n[p.Slot], clock.Timing.NameCheck
 	if c.suspect {
 		period /= 20
 	} else if c.reach != ByName {
 		period /= 5
-	} else if c.passed >= steadyAfter {
+	} else if c.passed >= steadyAfter && !leads {
 		period *= steadyFactor
 	}
 	if c.of != p {
@@ -57,14 +62,16 @@ func (n *Names) Check(clock *timers.Clock, p roster.Process, check func(roster.P
 	check(p)
 }
 
-// End records what a check found at p's name and at its bound address. It
+// End records what a check found at p's name and at its bound address, and whether p is heard on its links. It
 // returns p's reach before and after, which are both ByName if the check is out of date.
-func (n *Names) End(p roster.Process, atName, atBound roster.Presence) (before, after Reach) {
+func (n *Names) End(p roster.Process, atName, atBound roster.Presence, isHeard bool) (before, after Reach) {
 	c := &n[p.Slot]
 	if c.of != p {
 		return ByName, ByName
 	}
-	before, wasSilent := c.reach, c.silent
+	before, wasSilent, wasShutOut := c.reach, c.silent, c.shutOut
+	c.reached = atName == roster.Alive || atBound == roster.Alive
+	c.shutOut = isHeard && !c.reached
 	c.answered, c.silent = true, atName == roster.Unknown
 	c.passed++
 	if atName != roster.Alive {
@@ -77,8 +84,10 @@ func (n *Names) End(p roster.Process, atName, atBound roster.Presence) (before, 
 		c.reach = ByName
 	case atBound == roster.Alive:
 		c.reach = ByAddress
-	case atName == roster.Gone:
+	case atName == roster.Gone, c.shutOut && wasShutOut:
 		c.reach = Unreachable
+	case c.shutOut:
+		c.suspect = true
 	}
 	return before, c.reach
 }
@@ -89,6 +98,12 @@ func (n *Names) suspect(speaker roster.Process) {
 		n[i].suspect = n[i].suspect || speaker.SharesName(n[i].of)
 	}
 }
+
+// Recheck has a slot checked again soon. It is not Reached until then.
+func (n *Names) Recheck(slot int) { n[slot].suspect, n[slot].reached = true, false }
+
+// Reached reports whether the last check of a slot found its process.
+func (n *Names) Reached(slot int) bool { return n[slot].reached }
 
 // Checked reports whether a check of a slot's latest process has ended.
 func (n *Names) Checked(slot int) bool { return n[slot].answered }

@@ -90,7 +90,7 @@ func (s *Succession) Review(healthy []roster.Incarnation, leader Standing) {
 	reachable := slices.DeleteFunc(healthy, s.unreachable)
 	if s.unreachable(s.Me) {
 		unchecked := func(i roster.Incarnation) bool { return !s.Names.Checked(i.Slot) }
-		s.handToOneOf(slices.DeleteFunc(slices.Clone(reachable), unchecked), "clients cannot reach it")
+		s.leaveForClients(slices.DeleteFunc(slices.Clone(reachable), unchecked))
 	}
 	if leader.Unfit {
 		s.handToOneOf(slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids), "it does not know every group")
@@ -104,7 +104,16 @@ func (s *Succession) Review(healthy []roster.Incarnation, leader Standing) {
 	s.compareIfSlow(leader.HeldUp)
 }
 
-// yieldToPreferred hands leadership to a more preferred voter that has been healthy for a while. That spreads
+// leaveForClients hands over, and tells the others not to hand back. Some may still reach this voter, and would pass leadership to and fro.
+func (s *Succession) leaveForClients(reachable []roster.Incarnation) {
+	if len(reachable) == 0 || s.Now < s.failsAt {
+		return
+	}
+	s.Pinger.pingAll(&Ping{Slow: true})
+	s.handToOneOf(append(slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids), reachable...), "clients cannot reach it")
+}
+
+// yieldToPreferred hands leadership to a more preferred voter that has been healthy for a while, and takes a new connection. That spreads
 // leaders over the hosts. It is not worth an election that would wait for a slow disk, and several times over.
 func (s *Succession) yieldToPreferred(healthy []roster.Incarnation, leader Standing) {
 	healthy = slices.DeleteFunc(healthy, func(i roster.Incarnation) bool { return i != s.Me && s.Pinger.avoids(i) })
@@ -113,7 +122,8 @@ func (s *Succession) yieldToPreferred(healthy []roster.Incarnation, leader Stand
 		s.preferred = roster.Incarnation{}
 	case healthy[0] != s.preferred:
 		s.preferred, s.preferredAt = healthy[0], s.Now
-	case s.Now < s.preferredAt || s.sending:
+		s.Names.Recheck(s.preferred.Slot)
+	case s.Now < s.preferredAt || s.sending || !s.Names.Reached(s.preferred.Slot):
 	case leader.First && healthy[0].Slot != s.Preference.Order[0] && s.JustElected():
 		// The most preferred voter may only be a moment behind, and one handover is better than two.
 	case leader.First: // whoever won an era's first election had merely installed first

@@ -1,0 +1,29 @@
+package peer
+
+import (
+	"net"
+	"testing"
+
+	"example.com/muster/internal/protocol/roster"
+)
+
+func TestLocateDialsEvenANameThatLeadsToTheBoundAddress(t *testing.T) {
+	n := startNode(t, newFleet(t), 0, 0)
+	deaf, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer deaf.Close()
+	go func() {
+		for conn, err := deaf.Accept(); err == nil; conn, err = deaf.Accept() {
+			conn.Close()
+		}
+	}()
+	peerPort := *deaf.Addr().(*net.TCPAddr)
+	clientPort := peerPort
+	clientPort.Port--
+	n.do(func() { n.Locate(roster.Process{Slot: 1, Addr: clientPort.String(), Bound: peerPort.String()}) })
+	if got := next(t, n.locations); got != [2]roster.Presence{} {
+		t.Errorf("no handshake ends there, and it found %v", got)
+	}
+}

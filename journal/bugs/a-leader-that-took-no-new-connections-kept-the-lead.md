@@ -1,0 +1,17 @@
+# A leader that took no new connections kept the lead
+
+**Found by** an independent tester (a model), in two ways.
+
+**How it showed.** An heir started behind a firewall that had never admitted its ports. It dialled out, was seated, and was handed the lead, since its slot was preferred. No client could then reach its group.
+A leader whose host lost packets of over 1,400 bytes kept the lead too, or was handed it back. Its heartbeats passed, and no TLS handshake with it did.
+
+**Cause.** A name that led to the bound address passed its check with no connection at all. And silence never counted against a voter, since it may only be down.
+
+**Fix.** Every check makes a TLS connection, whose handshake takes full packets each way. A voter that is heard on its old links, and fails two checks in a row, is unreachable.
+A leader of which two followers say so hands over, and is not preferred for a minute. No leader hands over to a preferred voter until a fresh check has reached it.
+
+The check is of the peer port. The client port was not tried: a firewall may rightly admit only clients there, and every voter would then look unreachable from some zone.
+
+**Cost.** About five handshakes in ten seconds for each group. A leader's name is now looked up every 10 s, where it was every 40 once it had passed six checks.
+
+**Tests.** `TestAnHeirBehindAClosedPortIsNotGivenTheLead`, `TestALeaderThatTakesNoNewConnectionsGivesUpTheLeadAndIsNotGivenItBack`, `TestFollowersThatWereCutOffDoNotUnseatTheirLeader`, and `TestLocateDialsEvenANameThatLeadsToTheBoundAddress`.
