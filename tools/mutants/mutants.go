@@ -25,7 +25,7 @@ const askAll = "func (rc *rollCall) askAll(question message.Body) {"
 var mutants = slices.Concat(coreMutants, diskMutants, largeMutants,
 	forgeryMutants, compressionMutants, receiptMutants, enrolmentMutants, rescueMutants, foundingMutants, forkMutants, heirMutants,
 	addressMutants, failoverMutants, idMutants, dateMutants, levelMutants, rollbackMutants, salvageMutants, consumerMutants, keeperMutants, theftMutants, restoreMutants,
-	eraMutants, moveMutants, ownerMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, eventMutants, siteMutants, twoSiteMutants, givenUpMutants, shutOutMutants, sixSlotMutants, healingMutants, proofMutants, clientMutants)
+	eraMutants, moveMutants, ownerMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, eventMutants, siteMutants, twoSiteMutants, givenUpMutants, shutOutMutants, noticeMutants, sixSlotMutants, healingMutants, proofMutants, clientMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{
