@@ -7,7 +7,7 @@ A leader whose host lost packets of over 1,400 bytes kept the lead too, or was h
 
 **Cause.** A name that led to the bound address passed its check with no connection at all. And silence never counted against a voter, since it may only be down.
 
-**Fix.** Every check makes a TLS connection, whose handshake takes full packets each way. A voter that is heard on its old links, and fails two checks in a row, is unreachable.
+**Fix.** Every check makes a TLS connection, whose handshake takes full packets each way. A voter that fails every check for five seconds is unreachable. Two failures were tried first, and made leadership move in the scenario where all five are short of CPU. A follower checks only a leader that it hears.
 A leader of which two followers say so hands over, and is not preferred for a minute. No leader hands over to a preferred voter until a fresh check has reached it.
 
 The check is of the peer port. The client port was not tried: a firewall may rightly admit only clients there, and every voter would then look unreachable from some zone.

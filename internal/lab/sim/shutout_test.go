@@ -28,7 +28,7 @@ func TestALeaderThatTakesNoNewConnectionsGivesUpTheLeadAndIsNotGivenItBack(t *te
 		w.Run(2 * time.Minute) // its name has passed many checks
 		w.Require("it leads", a.leads())
 		a.socket.closed = true
-		w.Require("another leads within 15 s", w.Within(15*second, func() bool { return w.Leader() != nil && !a.leads() }))
+		w.Require("another leads within 20 s", w.Within(20*second, func() bool { return w.Leader() != nil && !a.leads() }))
 		w.Throughout(3*time.Minute, "it does not lead again", func() bool { return !a.leads() })
 		a.socket.closed = false
 		w.Await("it leads once it takes connections", a.leads)

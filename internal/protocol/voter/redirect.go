@@ -33,7 +33,7 @@ func (v *Voter) checkNames() {
 // and, unless it was found there, at its bound address.
 func (v *Voter) Located(now time.Duration, p roster.Process, atName, atBound roster.Presence) {
 	v.clock.Now = now
-	before, after := v.known.Names.End(p, atName, atBound, v.hears(p))
+	before, after := v.known.Names.End(v.clock, p, atName, atBound)
 	if after == directory.ByAddress && before != directory.ByAddress {
 		v.log.Warn("a voter's name does not lead to it; clients will be sent to its bound address",
 			"name", p.Addr, "address", p.DirectAddr())
@@ -43,16 +43,6 @@ func (v *Voter) Located(now time.Duration, p roster.Process, atName, atBound ros
 			m.sendTo(m.incarnation(m.leaderID), &message.Hello{Reach: after})
 		}
 	}
-}
-
-// hears reports whether p is a follower that answers this leader, or the leader that this follower hears.
-func (v *Voter) hears(p roster.Process) bool {
-	if l := v.leader(); l != nil {
-		voter := l.Roster.Seats[p.Slot].Voter
-		return voter.Boot == p.Boot && l.hears(voter)
-	}
-	m := v.member()
-	return m != nil && m.hasLeader()
 }
 
 // HasCheckedName reports whether ClientAddr rests on a check of p's name.

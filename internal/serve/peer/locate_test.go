@@ -24,6 +24,6 @@ func TestLocateDialsEvenANameThatLeadsToTheBoundAddress(t *testing.T) {
 	clientPort.Port--
 	n.do(func() { n.Locate(roster.Process{Slot: 1, Addr: clientPort.String(), Bound: peerPort.String()}) })
 	if got := next(t, n.locations); got != [2]roster.Presence{} {
-		t.Errorf("no handshake ends there, and it found %v", got)
+		t.Errorf("[locate] no handshake ends there, and it found %v", got)
 	}
 }

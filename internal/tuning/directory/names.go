@@ -37,7 +37,8 @@ type nameCheck struct {
 	suspect  bool // the next check should come soon
 	passed   int  // checks in a row at which the name led to the process
 	reached  bool // the last one found it at either address
-	shutOut  bool // the last one found it at neither, though it is heard on its old links
+	// failingSince and failedAt are when the first and the last ended of the checks in a row that found it at neither, or zero.
+	failingSince, failedAt time.Duration
 }
 
 // A follower whose name has passed steadyAfter checks is checked steadyFactor times less often. Those are half of an idle fleet's DNS queries.
@@ -62,20 +63,24 @@ func (n *Names) Check(clock *timers.Clock, p roster.Process, leads bool, check f
 	check(p)
 }
 
-// End records what a check found at p's name and at its bound address, and whether p is heard on its links. It
+// End records what a check found at p's name and at its bound address. It
 // returns p's reach before and after, which are both ByName if the check is out of date.
-func (n *Names) End(p roster.Process, atName, atBound roster.Presence, isHeard bool) (before, after Reach) {
+func (n *Names) End(clock *timers.Clock, p roster.Process, atName, atBound roster.Presence) (before, after Reach) {
 	c := &n[p.Slot]
 	if c.of != p {
 		return ByName, ByName
 	}
-	before, wasSilent, wasShutOut := c.reach, c.silent, c.shutOut
+	before, wasSilent := c.reach, c.silent
 	c.reached = atName == roster.Alive || atBound == roster.Alive
-	c.shutOut = isHeard && !c.reached
 	c.answered, c.silent = true, atName == roster.Unknown
 	c.passed++
 	if atName != roster.Alive {
 		c.passed = 0
+	}
+	if c.reached {
+		c.failingSince, c.failedAt = 0, 0
+	} else {
+		c.fail(clock)
 	}
 	switch {
 	case c.silent && !wasSilent:
@@ -84,12 +89,20 @@ func (n *Names) End(p roster.Process, atName, atBound roster.Presence, isHeard b
 		c.reach = ByName
 	case atBound == roster.Alive:
 		c.reach = ByAddress
-	case atName == roster.Gone, c.shutOut && wasShutOut:
+	case atName == roster.Gone, c.failedAt-c.failingSince >= clock.Timing.NameCheck/2:
 		c.reach = Unreachable
-	case c.shutOut:
-		c.suspect = true
+	case c.reach != Unreachable:
+		c.suspect = true // a busy machine can miss a few
 	}
 	return before, c.reach
+}
+
+// fail counts a failure. One from long ago, when this process last had reason to check, shows nothing.
+func (c *nameCheck) fail(clock *timers.Clock) {
+	if c.failedAt == 0 || clock.Now-c.failedAt > 2*clock.Timing.NameCheck {
+		c.failingSince = clock.Now
+	}
+	c.failedAt = clock.Now
 }
 
 // suspect has a name checked again soon if another process has spoken under it.
