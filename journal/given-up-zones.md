@@ -37,4 +37,4 @@ A simpler design had the witness hold back its reply to a Take. The data group w
 ## The cost
 - A group of a crossed fleet that has lost its majority waits, with no latch, while three of those five disks or both of the witness's are silent. `site lose` of the zone or of those hosts ends that. Serving groups pay nothing.
 - A founding waits for its Take to cross between the zones, and for up to 100 ms more.
-- If the west is lost between a Take and its founding, `site lose west` refuses, and it takes `recover --all` with `--dead`. So it does if the eastern data disks are all from an earlier era.
+- If the west is lost between a Take and its founding, `site lose west` refuses, and it takes `recover --all` with `--dead`. So it does if the eastern data disks are all from an earlier era, or if every eastern host of a witness is lost too.

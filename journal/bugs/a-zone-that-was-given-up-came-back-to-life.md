@@ -13,4 +13,4 @@
 **Fix.** The second zone decides nothing without the first. A roll call needs three of the five disks that the first zone has for a record, one of them the witness's, and those store its Take before the era is founded.
 `site lose` refuses if it finds such a Take. A claimant obeys no era that its log has given up, and makes that era give way. [The journal](../given-up-zones.md) has the options that failed in the model, and the cost.
 
-**Tests.** `TestRestoredDisksDoNotReviveAZoneThatWasGivenUp`, `TestClonesDoNotLetTheSecondZoneGoOnByItself`, `TestAWitnessThatRestartsObeysNoEraThatItHasGivenUp`, `TestAFounderWaitsUntilTheFirstZoneHasStoredItsTake`, `TestAZoneThatHasBegunAnEraIsNotGivenUp`, and `spec/twosites.pml` with `DATA_COPIES`.
+**Tests.** `TestRestoredDisksDoNotReviveAZoneThatWasGivenUp`, `TestClonesDoNotLetTheSecondZoneGoOnByItself`, `TestAWitnessThatRestartsObeysNoEraThatItHasGivenUp`, `TestAFounderWaitsUntilTheFirstZoneHasStoredItsTake`, `TestAZoneThatHasBegunAnEraIsNotGivenUp`, `TestRandomBesideAZoneThatWasGivenUp`, and `spec/twosites.pml` with `DATA_COPIES`.

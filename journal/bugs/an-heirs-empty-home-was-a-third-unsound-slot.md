@@ -12,4 +12,4 @@ Each respondent says which addresses its own file has in service. At first the c
 
 **Cost.** A witness of five whose heir's host stays dark now needs `site lose` for that host, where it used to restart on the empty home.
 
-**Tests.** `TestAnEmptyPlaceDoesNotStandForAVoterThatIsInAnother` and `TestAnOperatorMayGiveUpTheSlotsOtherPlace`. In `spec/rollcall.pml` this is the case of a third unsound slot.
+**Tests.** `TestAnEmptyPlaceDoesNotStandForAVoterThatIsInAnother`, `TestRandomWithSlotsInTwoPlaces` and `TestAnOperatorMayGiveUpTheSlotsOtherPlace`. In `spec/rollcall.pml` this is the case of a third unsound slot.

@@ -6,6 +6,15 @@ var givenUpMutants = []mutant{
 	{"a zone that was given up restarts beside restored disks", "TestRestoredDisksDoNotReviveAZoneThatWasGivenUp", []edit{
 		{firstZoneFile, "return !crossed ||", "return true || !crossed ||"},
 	}},
+	{"a zone that was given up restarts beside copies, in random runs", "TestRandomBesideAZoneThatWasGivenUp", []edit{
+		{firstZoneFile, "return !crossed ||", "return true || !crossed ||"},
+	}},
+	{"a witness obeys an era that it has given up, in random runs", "TestRandomBesideAZoneThatWasGivenUp", []edit{
+		{"protocol/voter/firstzone.go", "return c.order == nil && ", "return false && "},
+	}},
+	{"an empty place stands for a voter, in random runs", "TestRandomWithSlotsInTwoPlaces", []edit{
+		{"protocol/evidence/elsewhere.go", "return !hasData && ", "return false && !hasData && "},
+	}},
 	{"a group's own disks speak for the first zone", "TestClonesDoNotLetTheSecondZoneGoOnByItself", []edit{
 		{firstZoneFile, "max(needs, 1)", "needs"},
 	}},
@@ -37,6 +46,6 @@ var givenUpMutants = []mutant{
 		{"protocol/evidence/verdict.go", "case r.Addr == voter.Addr && r.Bound == voter.Bound:", "case false:"},
 	}},
 	{"a zone is given up though it has begun an era", "operate/sites.TestAZoneThatHasBegunAnEraIsNotGivenUp", []edit{
-		{"operate/sites/takeover.go", "return t.checkOwners(g, part.Survey.Owners)", "return nil"},
+		{"operate/sites/takeover.go", "return t.checkOwners(l, g, part.Survey.Owners)", "return nil"},
 	}},
 }

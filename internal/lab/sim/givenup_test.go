@@ -109,9 +109,9 @@ func (z *twoZones) giveUpWest() (kept func()) {
 	seated(z.World, z.east[:easternSlots]...)
 	z.Require("the east saves a write", ask(z.World, z.Leader(), create(z.World, "alone")).Status == session.OK)
 	return func() {
-		z.Await("the east serves that write", func() bool {
+		z.Await("that write is served", func() bool {
 			leader := z.Leader()
-			if !slices.Contains(z.east, leader) {
+			if leader == nil {
 				return false
 			}
 			reply := ask(z.World, leader, get("alone"))

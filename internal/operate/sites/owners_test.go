@@ -3,6 +3,7 @@ package sites
 import (
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
@@ -19,4 +20,8 @@ func TestAZoneThatHasBegunAnEraIsNotGivenUp(t *testing.T) {
 		t.Error(err)
 	}
 	wantError(t, check(8, 9), "group 0 has begun era 8")
+	for _, s := range l.Groups[0].Slots {
+		l = l.with(s.Home.Name, fleet.Lost)
+	}
+	wantError(t, check(), "has no disk left")
 }

@@ -147,7 +147,7 @@ func (t *TakeOver) checkWitness(l *Layout, part *rescue.GroupPlan) error {
 	case t == nil:
 		return errUnconfirmed
 	}
-	return t.checkOwners(g, part.Survey.Owners)
+	return t.checkOwners(l, g, part.Survey.Owners)
 }
 
 // checkGroup returns an error unless the terms cover a data group's part of a plan. It is a [couldLose] if no terms would.
