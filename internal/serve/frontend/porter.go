@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"example.com/muster/internal/serve/routes"
 )
 
 // A busy leader hands its active connections to porters. A porter is a Service on a thread of its own, which does
@@ -41,8 +39,7 @@ type common struct {
 
 	// These are under that lock.
 	porters, owedRings []*Service
-	working            []*Service  // the first of the porters
-	routes             *routes.Map // of which the porters have been told
+	working            []*Service // the first of the porters
 
 	view           atomic.Pointer[view] // nil until there is a porter
 	reclaiming     atomic.Bool          // see reclaim.go

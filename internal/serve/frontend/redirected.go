@@ -68,16 +68,19 @@ func (c *Conn) noteRedirect(hashSlot int, writes bool) {
 // mustRedirect reports whether a command that is being read must not go to the voter.
 func (c *Conn) mustRedirect(hashSlot int) bool {
 	s, o := c.service, &c.order
-	if !o.spent && o.redirected.has(hashSlot) && s.mayServe(hashSlot) {
+	isElsewhere := s.isElsewhere(hashSlot) // asked once, since gossip may bring a new map at any moment
+	if !o.spent && !isElsewhere && o.redirected.has(hashSlot) && !s.isFrozen(hashSlot) {
 		o.spent, s.spent = true, append(s.spent, c)
 	}
-	return o.spent || s.isElsewhere(hashSlot)
+	return o.spent || isElsewhere
 }
 
 // mayServe is false for a hash slot that is frozen here. The group refuses its commands, and their replies wait (moving.go).
-func (s *Service) mayServe(hashSlot int) bool {
+func (s *Service) mayServe(hashSlot int) bool { return !s.isElsewhere(hashSlot) && !s.isFrozen(hashSlot) }
+
+func (s *Service) isFrozen(hashSlot int) bool {
 	ownership := s.ownership()
-	return !s.isElsewhere(hashSlot) && (ownership == nil || !ownership.IsFrozen(hashSlot))
+	return ownership != nil && ownership.IsFrozen(hashSlot)
 }
 
 // placement is all that decides which hash slots a voter may serve.

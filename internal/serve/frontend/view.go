@@ -3,6 +3,7 @@ package frontend
 import (
 	"time"
 
+	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -13,6 +14,7 @@ type view struct {
 	leads, roomy       bool
 	level, recordBound int
 	ownership          *keyspace.Ownership
+	routes             *routes.Map
 	date               time.Time // Config.Wall, when the voter's clock showed at
 	at                 time.Duration
 	load               load
@@ -32,14 +34,14 @@ func (s *Service) publishView() {
 	old, store := s.view.Load(), s.cfg.Backend.Sessions()
 	v := &view{
 		leads: s.cfg.Backend.Leads(), roomy: s.isRoomy(), recordBound: store.RecordBound(), level: store.Level(), ownership: store.Ownership(),
-		date: s.cfg.Wall(), at: s.cfg.Backend.Now(), load: s.load, credentials: s.credentials,
+		routes: s.cfg.Routes(), date: s.cfg.Wall(), at: s.cfg.Backend.Now(), load: s.load, credentials: s.credentials,
 	}
 	if v.leads {
 		v.working = s.working
 	}
 	s.view.Store(v)
-	if old == nil || len(old.working) != len(v.working) || old.credentials != v.credentials || old.ownership != v.ownership || s.routes != s.cfg.Routes() {
-		s.owedRings, s.routes = append(s.owedRings[:0], s.porters...), s.cfg.Routes()
+	if old == nil || len(old.working) != len(v.working) || old.credentials != v.credentials || old.ownership != v.ownership || old.routes != v.routes {
+		s.owedRings = append(s.owedRings[:0], s.porters...)
 	}
 	for _, p := range s.owedRings {
 		p.loop.Ring(true)
@@ -83,6 +85,18 @@ func (s *Service) ownership() *keyspace.Ownership {
 		return v.ownership
 	}
 	return s.cfg.Backend.Sessions().Ownership()
+}
+
+// routesIn makes a porter's Config.Routes. Another thread may publish a map at any moment, and no command may be judged by two.
+func (s *Service) routesIn(latest func() *routes.Map) func() *routes.Map {
+	return func() *routes.Map {
+		if v := s.glance(); v != nil {
+			return v.routes
+		} else if s.seen != nil {
+			s.visit()
+		}
+		return latest()
+	}
 }
 
 func (s *Service) hasLevel(level int) bool {

@@ -34,7 +34,7 @@ func (s *Service) leave() {
 
 // configFor returns a porter's Config. Its other functions are safe on any thread.
 func configFor(p *Service, cfg Config) Config {
-	cfg.Backend = visitor{p}
+	cfg.Backend, cfg.Routes = visitor{p}, p.routesIn(cfg.Routes)
 	if cfg.Positions != nil {
 		cfg.Positions = visitor{p}
 	}
