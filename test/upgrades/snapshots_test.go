@@ -49,7 +49,8 @@ func TestHostsThatGoBackToAReleaseWithoutWitnessesAdmitNoClient(t *testing.T) {
 }
 
 func TestHostsThatGoBackToWhenTheyHeldTheWitnessesAdmitNoClient(t *testing.T) {
-	for name, program := range map[string]func(testing.TB) string{"the last release": rigtest.LastRelease, "this build": rigtest.Binary} {
+	sixth := func(t testing.TB) string { return rigtest.Release(t, rigtest.SixthRelease) } // the last that cannot read retired credentials
+	for name, program := range map[string]func(testing.TB) string{"release 6": sixth, "this build": rigtest.Binary} {
 		t.Run(name, func(t *testing.T) {
 			withFleetOf(t, program(t), "--groups 1 --witnesses-share-hosts "+onHosts, func(f *older) {
 				ups := f.bootHosts()
