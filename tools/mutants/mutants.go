@@ -22,7 +22,7 @@ func after(file, old, line string) edit { return edit{file, old, old + "\n" + li
 // askAll is the start of the function through which a coordinator asks the five.
 const askAll = "func (rc *rollCall) askAll(question message.Body) {"
 
-var mutants = slices.Concat(coreMutants, diskMutants, largeMutants,
+var mutants = slices.Concat(coreMutants, diskMutants, largeMutants, laggardMutants,
 	forgeryMutants, compressionMutants, receiptMutants, enrolmentMutants, rescueMutants, foundingMutants, forkMutants, heirMutants,
 	addressMutants, failoverMutants, idMutants, dateMutants, levelMutants, rollbackMutants, salvageMutants, consumerMutants, keeperMutants, theftMutants, restoreMutants,
 	eraMutants, moveMutants, ownerMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, eventMutants, siteMutants, twoSiteMutants, givenUpMutants, shutOutMutants, noticeMutants, sixSlotMutants, healingMutants, proofMutants, clientMutants)

@@ -78,8 +78,9 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	case c.resigned || c.displaced && c.disconnected || timer.RanOut():
 		l.propose(roster.Abandon, seat.Learner, seat.Basis)
 	case !dispensable || l.match(learner) < h.target:
+	case !l.keepsUp(learner) && slices.ContainsFunc(l.Healthy(false), inThisSlot):
 	case inThisSlot(l.me):
-		timer.Succeed(l.keepsUp(learner), func() { l.succession.StepAside("it is to be retired") }, retire)
+		timer.Succeed(func() { l.succession.StepAside("it is to be retired") }, retire)
 	default:
 		retire()
 	}

@@ -76,6 +76,18 @@ type write struct {
 	then        []func()
 }
 
+// await has an answer wait for the write. Only the latest of each kind is kept for a peer, as if the others had been lost on the way.
+// A leader repeats an append for as long as a disk stalls, and each answer points into the append, and so keeps its entries.
+func (w *write) await(ack *pb.Message) {
+	i := slices.IndexFunc(w.acks, func(other *pb.Message) bool { return other.GetTo() == ack.GetTo() && other.GetType() == ack.GetType() })
+	switch {
+	case i < 0:
+		w.acks = append(w.acks, ack)
+	case ack.GetTerm() > w.acks[i].GetTerm() || ack.GetTerm() == w.acks[i].GetTerm() && ack.GetIndex() >= w.acks[i].GetIndex():
+		w.acks[i] = ack
+	}
+}
+
 // newLogWriter makes a copy of the node's replica and tail its first write.
 func newLogWriter(
 	n *node, own *storage.Writer, found storage.EntryID, tail []*pb.Entry, send func(*pb.Message),
@@ -111,7 +123,17 @@ func (w *logWriter) checkpointDue(pruned bool) bool {
 
 // reset makes the next write start the log afresh, from a snapshot of the replica. That is one file,
 // with no reply segments, until the next checkpoint. Each segment costs syncs, and nothing is acknowledged meanwhile.
+//
+// What was still to be acknowledged no longer is. The leader would go on from there, where it has no entries now, and so send another snapshot.
 func (w *logWriter) reset() {
+	isAppend := func(ack *pb.Message) bool { return ack.GetType() == pb.MsgAppResp }
+	w.next.acks = slices.DeleteFunc(w.next.acks, isAppend)
+	if w.writing != nil {
+		w.writing.acks = slices.DeleteFunc(w.writing.acks, isAppend)
+	}
+	if w.next.view != nil {
+		w.next.view.Close()
+	}
 	w.savedWork, w.logged, w.changes = w.Sessions.HiddenWork(), 0, 0
 	snapshot, view := w.WholeSnapshot(w.audience())
 	w.next.snapshot, w.next.view = &snapshot, view
@@ -176,7 +198,7 @@ func (w *logWriter) store(m *pb.Message) {
 			// its log ends before the leader has dropped the entries that follow.
 			w.send(response)
 		default:
-			w.next.acks = append(w.next.acks, response)
+			w.next.await(response)
 		}
 	}
 }

@@ -20,6 +20,8 @@ import (
 type transfers struct {
 	*node
 	active []*transfer
+	// postponed are the receivers for which Raft takes a snapshot to be on its way, though memory was too short. See relief.go.
+	postponed []roster.Incarnation
 	// delivered counts the receipts that brought news, and silences the transfers in a row that got none for too long.
 	delivered uint64
 	silences  int
@@ -31,6 +33,9 @@ type transfer struct {
 	id   uint64
 	to   roster.Incarnation
 	view *session.View
+	// index is the view's last entry, and applied the size of all entries until then.
+	index   uint64
+	applied int64
 	// trail, until the first receipt, has the entries that have led to the view, and foundings those of its log.
 	// If that receipt names a state on the way, entries are sent from there, and the view is not.
 	trail     *replica.Trail
@@ -40,11 +45,12 @@ type transfer struct {
 	// founding marks one to a promiser. No later leader could take its place, since a promiser has no Raft node.
 	founding bool
 	// unacked are the chunks in flight, which have so many bytes, and next is the sequence after them.
-	unacked []*message.Chunk
-	bytes   int
-	next    int
-	ended   bool // the last chunk has been made
-	account flow.Account
+	unacked  []*message.Chunk
+	bytes    int
+	next     int
+	received int  // the bytes that have had their receipts
+	ended    bool // the last chunk has been made
+	account  flow.Account
 	// made are the view's next chunks. making is set while a Job makes more, and for good once they include the last.
 	made   [][]byte
 	making bool
@@ -59,7 +65,7 @@ type transfer struct {
 // begin sends the state as it is now.
 func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	ts.end(func(t *transfer) bool { return t.to == to })
-	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View()}
+	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View(), index: ts.Applied.Index, applied: ts.retention.Applied}
 	t.view.Compress(ts.audience(), false)
 	t.timer, t.probes = ts.clock.NewTransfer(ts.silences), 1
 	if ts.isLarge() && len(ts.Trail.Entries) > 0 {
@@ -83,6 +89,7 @@ func (ts *transfers) sendChunk(t *transfer, c *message.Chunk) {
 // work drives every transfer. A founding is offered for as long as the era has no leader, since its receiver may wait that long.
 func (ts *transfers) work(budget *flow.CatchUp, slack func(roster.BootKey) time.Duration, hasLeader bool) {
 	ts.end(func(t *transfer) bool { return ts.drive(t, budget, slack, t.founding && !hasLeader) })
+	ts.resumeOne()
 }
 
 // drive fills a transfer's window, or probes its receiver if receipts have stopped.
@@ -171,7 +178,7 @@ func (ts *transfers) takeReceipt(t *transfer, r *message.Receipt) {
 		ts.delivered++
 	}
 	for len(t.unacked) > 0 && t.unacked[0].Sequence <= r.Sequence {
-		t.bytes -= len(t.unacked[0].Data)
+		t.bytes, t.received = t.bytes-len(t.unacked[0].Data), t.received+len(t.unacked[0].Data)
 		t.unacked[0], t.unacked = nil, t.unacked[1:]
 	}
 	t.answered = true
@@ -206,7 +213,10 @@ func (ts *transfers) needThisLeader() bool {
 }
 
 // leaveToSuccessor ends the transfers that a leader began as a leader.
-func (ts *transfers) leaveToSuccessor() { ts.end((*transfer).isLeaders) }
+func (ts *transfers) leaveToSuccessor() {
+	ts.end((*transfer).isLeaders)
+	ts.postponed = nil
+}
 
 func (t *transfer) isLeaders() bool { return !t.founding }
 

@@ -76,7 +76,9 @@ func (c *Conn) mustRedirect(hashSlot int) bool {
 }
 
 // mayServe is false for a hash slot that is frozen here. The group refuses its commands, and their replies wait (moving.go).
-func (s *Service) mayServe(hashSlot int) bool { return !s.isElsewhere(hashSlot) && !s.isFrozen(hashSlot) }
+func (s *Service) mayServe(hashSlot int) bool {
+	return !s.isElsewhere(hashSlot) && !s.isFrozen(hashSlot)
+}
 
 func (s *Service) isFrozen(hashSlot int) bool {
 	ownership := s.ownership()

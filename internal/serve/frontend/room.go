@@ -32,7 +32,7 @@ func (c *Conn) hasRoom(write *session.Op) bool {
 	used := s.cfg.Backend.StoreBytes()
 	limit := c.storeLimit(used)
 	switch kind := write.Kind; {
-	case s.cfg.MemoryShort != nil && s.cfg.MemoryShort() && !kind.Frees():
+	case s.cfg.MemoryShort != nil && s.cfg.MemoryShort() && !kind.Frees() && !s.onlyRenews(write):
 		return false
 	case used < limit:
 		return true
@@ -56,6 +56,15 @@ func (c *Conn) overdraftInFlight() int64 {
 		bytes += int64(c.filling.overdraft)
 	}
 	return bytes
+}
+
+// onlyRenews reports whether a write does no more than put off an expiry. Log time goes on, so refusing it would end a live session.
+func (s *Service) onlyRenews(write *session.Op) bool {
+	switch write.Kind {
+	case session.Touch, session.Expire, session.ExpireIf:
+		return !s.givesFirstTTL(write)
+	}
+	return false
 }
 
 func (s *Service) givesFirstTTL(write *session.Op) bool {

@@ -155,3 +155,14 @@ func TestAVoterShortOfMemoryDoesNotAdviseALargerStore(t *testing.T) {
 	ask, _ := asker(t, Config{MaxBytes: 1 << 20, MemoryShort: func() bool { return true }})
 	ask("-OOM the leader or its cgroup is short of memory", "SET", "k", "v")
 }
+
+func TestAVoterShortOfMemoryLetsNoSessionExpireThatIsBeingRenewed(t *testing.T) {
+	short := false
+	ask, _ := asker(t, Config{MaxBytes: 1 << 20, MemoryShort: func() bool { return short }})
+	ask("[1 1]", "SESSION.CREATE", "k", "smf", "v", "TTL", "1000")
+	ask("+OK", "SET", "plain", "v", "EX", "1")
+	short = true
+	ask("[3 1]", "SESSION.TOUCH", "k", "1", "60000", "ID", "x")
+	ask("1", "EXPIRE", "plain", "60")
+	ask("1", "EXPIRE", "plain", "90", "GT")
+}

@@ -31,6 +31,7 @@ const (
 	watchPercent   = 40 // below this, nothing needs doing
 	shortPercent   = 70 // of memory that is in use, and so cannot be collected
 	collectPercent = 75 // the garbage collector keeps the process below this
+	refusePercent  = 80 // it no longer waits to see what a relief has freed
 )
 
 // A Governor holds a process to its budget by what the kernel says that it uses.
@@ -38,8 +39,8 @@ const (
 // The limits on the store, the log and the buffers normally leave it nothing to do. But the
 // garbage collector cannot see the sessions, which are outside its heap, so the governor
 // tells it how much is left for it. And if the memory in use still nears the total, for
-// example on a leader that is sending several snapshots, it reports that memory is short.
-// It also does if the processes of its cgroup together near their limit.
+// example on a leader that is sending several snapshots, it has the process give up what it can do without.
+// When nothing is left of that, it reports that memory is short. It does the same if the processes of its cgroup together near their limit.
 //
 // It belongs to one goroutine.
 type Governor struct {
@@ -47,9 +48,11 @@ type Governor struct {
 	log      *slog.Logger
 	resident func() int64
 	cgroup   *cgroup
+	// Relieve, if set, frees some memory that only saves time, and reports whether there was any.
+	Relieve func() bool
 
 	heapLimit            int64 // as last given to the runtime
-	short                bool
+	short, relieved      bool
 	nextCheck, collectAt time.Duration
 	turnsToSkip          int
 	collecting           atomic.Bool
@@ -88,7 +91,11 @@ func (g *Governor) Check(now time.Duration) {
 	g.limitHeap(max(g.share(collectPercent)-offHeap, g.share(collectPercent-shortPercent)))
 
 	crowded := g.cgroup.isCrowded(now)
-	if short := inUse >= g.share(shortPercent) || crowded; short != g.short {
+	pressed := inUse >= g.share(shortPercent) || crowded
+	if !g.collecting.Load() { // only a collection shows what the last relief has freed
+		g.relieved = pressed && g.Relieve != nil && g.Relieve()
+	}
+	if short := pressed && (!g.relieved || inUse >= g.share(refusePercent)); short != g.short {
 		g.short = short
 		if short {
 			g.log.Warn("memory is short: answering OOM to writes that could add to it", "mib", inUse>>20, "limit_mib", g.total>>20,
@@ -97,7 +104,7 @@ func (g *Governor) Check(now time.Duration) {
 			g.log.Info("memory is no longer short")
 		}
 	}
-	if g.short && now >= g.collectAt && g.collecting.CompareAndSwap(false, true) {
+	if (g.relieved || g.short && now >= g.collectAt) && g.collecting.CompareAndSwap(false, true) {
 		g.collectAt = now + collectEvery
 		go func() {
 			defer g.collecting.Store(false)

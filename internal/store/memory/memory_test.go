@@ -3,6 +3,7 @@ package memory
 import (
 	"log/slog"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"testing"
 	"time"
@@ -45,5 +46,26 @@ func TestTheGovernorSeesMemoryOutsideTheHeap(t *testing.T) {
 	offheap.Release(region)
 	if g.Check(2 * time.Second); g.Short() || debug.SetMemoryLimit(-1) < size/2 {
 		t.Errorf("with it given back, short is %v and the heap may have %d MiB", g.Short(), debug.SetMemoryLimit(-1)>>20)
+	}
+}
+
+func TestNoWriteIsRefusedWhileThereIsSomethingToGiveUp(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	const total = 100 << 30 // beside which this process's heap is nothing
+	for percent, want := range map[int64][]bool{shortPercent + 2: {false, false, true}, refusePercent + 2: {true, true, true}} {
+		g, left := NewGovernor(Budget{Total: total}, slog.New(slog.DiscardHandler)), 2
+		g.resident = func() int64 { return g.share(percent) }
+		g.Relieve = func() bool {
+			left--
+			return left >= 0
+		}
+		for i := range want {
+			if g.Check(time.Duration(i) * time.Second); g.Short() != want[i] || left != 1-i {
+				t.Errorf("at %d%%, after check %d, short is %v, and %d reliefs are left", percent, i, g.Short(), left)
+			}
+			for g.collecting.Load() {
+				runtime.Gosched()
+			}
+		}
 	}
 }

@@ -83,6 +83,14 @@ func (r *Retention) Cut(cfg *Config, now time.Duration, needed uint64, snapshotB
 	return cut
 }
 
+// Shed is Cut for a voter that is short of memory, which keeps only the entries after the index needed. It also returns the size of the rest.
+func (r *Retention) Shed(needed uint64) (cut uint64, freed int64) {
+	for ; len(r.points) > 1 && r.points[0].index <= needed; r.points = r.points[1:] {
+		cut, freed = r.points[0].index, freed+r.points[1].applied-r.points[0].applied
+	}
+	return cut, freed
+}
+
 // manySyncs is far more than it takes to store a snapshot.
 const manySyncs = 100
 

@@ -191,9 +191,8 @@ type Learner struct {
 	wasted, ranOut time.Duration
 	// abandoned are the latest learners that ran out of time, and have not been heard of since.
 	abandoned []abandonment
-	// A leader that is itself to be retired waits for the learner until caughtUpBy, and tries to
-	// step aside until retireBy.
-	caughtUpBy, retireBy time.Duration
+	// A leader that is itself to be retired tries to step aside until retireBy.
+	retireBy time.Duration
 }
 
 type abandonment struct {
@@ -262,20 +261,14 @@ func (l *Learner) Review(heardAt time.Duration) {
 func (l *Learner) RanOut() bool { return l.ranOut > 0 }
 
 // Succeed has a leader that is to be retired step aside, so that another retires it with no election, or else
-// retire itself. It first waits for the learner to keep up, since the others have not kept the log for that.
-func (l *Learner) Succeed(keepsUp bool, stepAside, retire func()) {
-	now := l.h.Now
-	if l.caughtUpBy == 0 {
-		l.caughtUpBy = now + l.h.Timing.Learner
+// retire itself.
+func (l *Learner) Succeed(stepAside, retire func()) {
+	if l.retireBy == 0 {
+		l.retireBy = l.h.Now + 4*l.h.Timing.Election
 	}
-	if l.retireBy == 0 && (keepsUp || now >= l.caughtUpBy) {
-		l.retireBy = now + 4*l.h.Timing.Election
-	}
-	switch {
-	case l.retireBy == 0:
-	case now < l.retireBy:
+	if l.h.Now < l.retireBy {
 		stepAside()
-	default:
+	} else {
 		retire()
 	}
 }

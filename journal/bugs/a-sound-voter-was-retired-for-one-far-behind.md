@@ -1,0 +1,13 @@
+# A sound voter was retired for one that was far behind
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `muster replace` named a process whose link was slower than the group's writes. The sound voter was retired at entry 853, when its successor had entry 109, and that never caught up. After two such commands and one death, the group saved nothing.
+
+**Cause.** A learner only had to store the entry that admitted it, which any snapshot has. Only a leader that was itself to be retired waited for more, and then only for a while.
+
+**Fix.** While the incumbent keeps up, it is retired only for a learner that does too. That replaces the leader's own wait. `replace`, `rebalance`, `host remove` and `site return` all move a voter by this handoff, and the learner's status says what it waits for.
+
+**Cost.** Such a command times out while the new process is slower than the writes. If the incumbent stops or falls behind, the learner is seated as before.
+
+**Test.** `TestASoundVoterIsNotRetiredForALearnerThatIsFarBehind`.

@@ -1,0 +1,16 @@
+package main
+
+var laggardMutants = []mutant{
+	{"laggards: every acknowledgement waits", "TestAStalledDiskKeepsOneAcknowledgementWaiting", []edit{
+		{"protocol/voter/logwriter.go", "w.next.await(response)", "w.next.acks = append(w.next.acks, response)"},
+	}},
+	{"laggards: a snapshot is acknowledged after the next has come", "TestAVoterThatStoresASnapshotSlowlyIsNotSentThemForEver", []edit{
+		{"protocol/voter/logwriter.go", "{ return ack.GetType() == pb.MsgAppResp }", "{ return false }"},
+	}},
+	{"laggards: a sound voter is retired for one that is behind", "TestASoundVoterIsNotRetiredForALearnerThatIsFarBehind", []edit{
+		{"protocol/voter/handoff.go", "case !l.keepsUp(learner) &&", "case false &&"},
+	}},
+	{"laggards: a postponed snapshot begins again at once", "TestALeaderThatIsShortOfMemoryLetsVotersThatAreBehindTakeTurns", []edit{
+		{"protocol/voter/relief.go", " && !ts.needThisLeader()", ""},
+	}},
+}
