@@ -141,8 +141,8 @@ var outageMutants = []mutant{
 	{"a late message shows that a learner is alive", "TestALateMessageOfADeadLearnerDoesNotHoldOffItsRestart", []edit{
 		{"protocol/voter/handoff.go", "return h.heirs[i].outlived", "return true"},
 	}},
-	{"a log gives way to an older build's trial", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
-		{"protocol/datadir/reclaim.go", "keeper.mayBeTrial()", "keeper.Trial"},
+	{"a log gives way to a trial", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
+		{"protocol/datadir/reclaim.go", " || keeper.Trial", ""},
 	}},
 	{"a patient promiser waits though three have given up", "TestPatientPromisersGiveUpOnceThreeOthersHave", []edit{
 		{"protocol/voter/promiser.go", " || !p.dir.Manifest.Ballot.Shape().Commits(remaining)", ""},

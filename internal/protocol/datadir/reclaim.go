@@ -27,7 +27,7 @@ func (d *Dir) Reclaimer() func() error {
 func covering(disk Disk) storage.Covers {
 	return func(kept, other storage.Copy) bool {
 		var keeper, owner Manifest
-		if json.Unmarshal(kept.Manifest, &keeper) != nil || json.Unmarshal(other.Manifest, &owner) != nil || keeper.mayBeTrial() {
+		if json.Unmarshal(kept.Manifest, &keeper) != nil || json.Unmarshal(other.Manifest, &owner) != nil || keeper.Trial {
 			return false
 		}
 		r, err := replica.RosterAtEnd(kept.LogInfo)
@@ -48,9 +48,6 @@ func noOperatorSince(r *roster.Roster, other *storage.LogInfo) bool {
 	theirs, err := replica.RosterAtEnd(other)
 	return err == nil && slices.Contains(r.Foundings, theirs.Founding())
 }
-
-// mayBeTrial also knows the trial of an older build, which has a term with neither a ballot nor a seat.
-func (m *Manifest) mayBeTrial() bool { return m.Trial || m.Term != 0 && m.Ballot == nil && !m.Seated }
 
 func (m *Manifest) holdsASeatIn(r *roster.Roster) bool {
 	return slices.ContainsFunc(m.Seals, func(seal roster.Seal) bool {

@@ -32,7 +32,6 @@ func TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting(t *testing.T) {
 		"a seated successor's":    {Manifest{Seals: current, Seated: true}, Manifest{Seals: former, Seated: true}, true},
 		"a retired predecessor's": {Manifest{Seals: former, Seated: true}, Manifest{Seals: current, Seated: true}, false},
 		"a trial":                 {Manifest{Seals: next, Trial: true}, Manifest{Seals: current, Seated: true}, false},
-		"an older build's trial":  {Manifest{Seals: next, Term: 6}, Manifest{Seals: current, Seated: true}, false},
 	} {
 		kept, other := storage.Copy{Manifest: binfmt.JSON(c.kept), LogInfo: log}, storage.Copy{Manifest: binfmt.JSON(c.other), LogInfo: log}
 		if got := covers(kept, other); got != c.want {
