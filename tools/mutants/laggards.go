@@ -8,7 +8,7 @@ var laggardMutants = []mutant{
 		{"protocol/voter/logwriter.go", "{ return ack.GetType() == pb.MsgAppResp }", "{ return false }"},
 	}},
 	{"laggards: a sound voter is retired for one that is behind", "TestASoundVoterIsNotRetiredForALearnerThatIsFarBehind", []edit{
-		{"protocol/voter/handoff.go", "case !l.keepsUp(learner) &&", "case false &&"},
+		{"protocol/voter/handoff.go", "case !keepsPace &&", "case false && !keepsPace &&"},
 	}},
 	{"laggards: a postponed snapshot begins again at once", "TestALeaderThatIsShortOfMemoryLetsVotersThatAreBehindTakeTurns", []edit{
 		{"protocol/voter/relief.go", " && !ts.needThisLeader()", ""},

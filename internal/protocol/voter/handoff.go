@@ -67,6 +67,7 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	incumbentHealthy := slices.ContainsFunc(healthy, inThisSlot)
 	dispensable := l.Roster.Shape().Commits(len(slices.DeleteFunc(healthy, inThisSlot)))
 	timer := l.timeLearner(seat, h, incumbentHealthy && !dispensable)
+	keepsPace := timer.KeepsPace(l.match(learner), l.Applied.Index) || l.keepsUp(learner)
 
 	retire := func() {
 		if !l.Roster.Vacant() {
@@ -78,7 +79,7 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	case c.resigned || c.displaced && c.disconnected || timer.RanOut():
 		l.propose(roster.Abandon, seat.Learner, seat.Basis)
 	case !dispensable || l.match(learner) < h.target:
-	case !l.keepsUp(learner) && slices.ContainsFunc(l.Healthy(false), inThisSlot):
+	case !keepsPace && slices.ContainsFunc(l.Healthy(false), inThisSlot):
 	case inThisSlot(l.me):
 		timer.Succeed(func() { l.succession.StepAside("it is to be retired") }, retire)
 	default:

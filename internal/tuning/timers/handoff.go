@@ -191,6 +191,10 @@ type Learner struct {
 	wasted, ranOut time.Duration
 	// abandoned are the latest learners that ran out of time, and have not been heard of since.
 	abandoned []abandonment
+	// A lap ends when it has stored lapEnd, which had been applied at lapBegan. isSteady means that the last two were short, and did not grow.
+	lapEnd            uint64
+	lapBegan, lastLap time.Duration
+	isSteady          bool
 	// A leader that is itself to be retired tries to step aside until retireBy.
 	retireBy time.Duration
 }
@@ -259,6 +263,17 @@ func (l *Learner) Review(heardAt time.Duration) {
 
 // RanOut reports whether the learner has run out of time.
 func (l *Learner) RanOut() bool { return l.ranOut > 0 }
+
+// KeepsPace reports whether the learner trails by a short time that is not growing, as one does whose syncs are slow.
+// If its link or its disk is slower than the writes, each lap is longer than the last.
+func (l *Learner) KeepsPace(stored, applied uint64) bool {
+	lap := l.h.Now - l.lapBegan
+	if stored >= l.lapEnd {
+		l.isSteady = lap <= l.lastLap && l.lastLap <= l.h.Timing.Learner
+		l.lapEnd, l.lapBegan, l.lastLap = applied, l.h.Now, lap
+	}
+	return l.isSteady && lap <= l.h.Timing.Learner
+}
 
 // Succeed has a leader that is to be retired step aside, so that another retires it with no election, or else
 // retire itself.
