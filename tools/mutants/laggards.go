@@ -11,6 +11,6 @@ var laggardMutants = []mutant{
 		{"protocol/voter/handoff.go", "case !keepsPace &&", "case false && !keepsPace &&"},
 	}},
 	{"laggards: a postponed snapshot begins again at once", "TestALeaderThatIsShortOfMemoryLetsVotersThatAreBehindTakeTurns", []edit{
-		{"protocol/voter/relief.go", " && !ts.needThisLeader()", ""},
+		{"protocol/voter/transfer.go", " && !ts.needThisLeader()", ""},
 	}},
 }
