@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -187,8 +185,18 @@ func (h *host) release(ctx context.Context) {
 			} else {
 				say("%v is no longer needed here. Its data stays in %s", v, latest.DataDir(v.Group, v.Slot))
 				delete(h.voters, v)
+				h.forgetRetiredHeir(b.from, latest, v)
 			}
 		}
+	}
+}
+
+// forgetRetiredHeir keeps a retired group's heir from starting on its old files if a grow adds that group again.
+func (h *host) forgetRetiredHeir(before, latest *fleet.Config, v fleet.Voter) {
+	if before.HeirOn(v, h.name) == "" || latest.HasVoter(v) == nil {
+		return
+	} else if err := heirs.Forget(latest, v); err != nil {
+		h.explain(v, "has an heir's old files here: move them away", err)
 	}
 }
 
@@ -203,8 +211,7 @@ func (h *host) mayStart(v fleet.Voter) bool {
 		err = fmt.Errorf("%s is in use: stop the process that has the port", addr)
 	}
 	if err == nil && !witness.Is(v.Group) { // a witness's restart needs a process in every slot, even one with no files
-		data := f.DataDir(v.Group, v.Slot)
-		err = mounts.Check(os.DirFS("/"), filepath.Dir(data), data)
+		err = mounts.CheckSlot(f, v)
 	}
 	if err != nil {
 		h.explain(v, "waits to start", err)

@@ -5,6 +5,12 @@ var healingMutants = []mutant{
 	{"healing: an heir answers a survey", "TestAnHeirIsNoSlotOfARollCallUntilItIsAdmitted", []edit{
 		{"protocol/voter/promise.go", " || v.abstains()", ""},
 	}},
+	{"healing: a voter whose disk hangs keeps its heir out", "TestAnEmptyProcessTakesTheSlotOfAVoterWhoseDiskHangs", []edit{
+		{"protocol/voter/contest.go", "if m.writer.timer.Hangs() {", "if false {"},
+	}},
+	{"healing: an heir is stopped on its clone's word", "operate/heirs.TestAClonesRefusalDoesNotStopTheOriginal", []edit{
+		{"operate/heirs/heirs.go", " && runsHere(status.Self)", ""},
+	}},
 	{"healing: an heir with a log abstains", "TestAnHeirThatHasALogComesBackFromAPowerCut", []edit{
 		{"protocol/voter/voter.go", "v.unproven = false", ""},
 	}},

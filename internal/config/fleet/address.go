@@ -204,6 +204,9 @@ func (c *Config) DataDir(group, slot int) string {
 // UnlistedData returns the voters that have storage in the folder, though the file has no row for their groups.
 // Even a retired group keeps its row, so the file is from before those groups were added.
 func (c *Config) UnlistedData() (voters []Voter, _ error) {
+	if err := c.CheckDataDisk(Voter{}); err != nil {
+		return nil, err
+	}
 	dirs, err := os.ReadDir(filepath.Dir(c.DataDir(0, 0)))
 	for _, dir := range dirs {
 		if v, ok := parseVoter(dir.Name()); ok && !witness.Is(v.Group) && v.Group >= len(c.Voters) && c.HasData(v) {

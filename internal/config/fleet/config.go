@@ -23,6 +23,7 @@
 //	served/gG                   a group of which a voter has run from this folder
 //	confirmed                   for Kubernetes, the time of the last code that was taken
 //	gone                        dead hosts whose removal is unfinished
+//	heirs/gG-sS                 on a host, a slot whose heir it runs
 //	logs/gG-sS.log              one voter's output, under muster up
 //	data/gG-sS/                 one voter's storage, by default
 //	witness/wW-sS/              the same for a witness's voter, whose certificate and log are named likewise

@@ -462,7 +462,9 @@ func (c *Config) removeOthersSecrets(own bundle.Files) {
 	found, _ := fs.Glob(os.DirFS(c.Dir), certificatesPattern)
 	for _, name := range found {
 		v, _ := parseVoter(strings.TrimSuffix(filepath.Base(name), ".pem"))
-		if _, err := os.Stat(c.DataDir(v.Group, v.Slot)); own[name] == nil && errors.Is(err, fs.ErrNotExist) {
+		if own[name] != nil || c.CheckDataDisk(v) != nil {
+			continue
+		} else if _, err := os.Stat(c.DataDir(v.Group, v.Slot)); errors.Is(err, fs.ErrNotExist) {
 			_ = os.Remove(c.path(name))
 		}
 	}

@@ -1,7 +1,9 @@
 package heirs
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -19,12 +21,27 @@ import (
 // markName is an empty file in a data directory on which an heir has been started. It tells the heir's files from those
 // that a voter left when it moved away, which are neither run nor moved until the heir is needed.
 // It needs no sync, since a voter syncs that directory before it stores anything.
+// The host's folder records the heir too, since the mark is lost if the directory is swapped under a running voter.
 const markName = "heir"
 
-// hasFiles reports whether an heir has been started on what the slot's data directory holds.
+// hasFiles reports whether an heir has been started on the slot's data directory. A disk that hangs shows nothing.
 func hasFiles(f *fleet.Config, v fleet.Voter) bool {
+	if f.RunsHeir(v) {
+		return true
+	} else if f.CheckDataDisk(v) != nil {
+		return false
+	}
 	_, err := os.Stat(filepath.Join(f.DataDir(v.Group, v.Slot), markName))
 	return err == nil
+}
+
+// Forget has a slot's files no longer count as an heir's, as when its group has been emptied and retired.
+func Forget(f *fleet.Config, v fleet.Voter) error {
+	err := f.CheckDataDisk(v)
+	if err == nil {
+		err = os.RemoveAll(filepath.Join(f.DataDir(v.Group, v.Slot), markName))
+	}
+	return errors.Join(err, f.RecordHeir(v, false))
 }
 
 // prepare marks the slot's data directory, unless the heir's host should not take one more voter.
@@ -32,7 +49,7 @@ func prepare(f *fleet.Config, v fleet.Voter, storeBytes int64) error {
 	data := f.DataDir(v.Group, v.Slot)
 	if host := fleet.HostOf(f.Heir(v)); f.IsLost(host) {
 		return fmt.Errorf("%s is lost, until `muster site return`", host)
-	} else if err := mounts.Check(os.DirFS("/"), filepath.Dir(data), data); err != nil {
+	} else if err := mounts.CheckSlot(f, v); err != nil {
 		return err
 	} else if err := os.MkdirAll(data, 0o700); err != nil {
 		return err
@@ -44,6 +61,18 @@ func prepare(f *fleet.Config, v fleet.Voter, storeBytes int64) error {
 		return err
 	}
 	return os.WriteFile(filepath.Join(data, markName), nil, 0o600)
+}
+
+// retire moves an heir's superseded files aside, if it has any left, and returns where to.
+func retire(f *fleet.Config, v fleet.Voter) (to string, err error) {
+	if err := f.CheckDataDisk(v); err != nil {
+		return "", err
+	}
+	to, err = moveAside(f.DataDir(v.Group, v.Slot))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	return to, f.RecordHeir(v, false)
 }
 
 // moveAside empties a data directory in one step, and deletes nothing. If a power cut undoes that, it is done again.

@@ -8,6 +8,8 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -81,6 +84,7 @@ func (k *Keeper) Run(ctx context.Context, latest func() *fleet.Config) {
 		if next := latest(); next != f {
 			f = next
 			k.follow(f)
+			k.dropRecords(f)
 		}
 		due, isBusy := map[fleet.Voter]vigil{}, k.isBusy()
 		for v, w := range k.vigils {
@@ -91,6 +95,15 @@ func (k *Keeper) Run(ctx context.Context, latest func() *fleet.Config) {
 		k.mu.Unlock()
 		if len(due) > 0 {
 			k.visit(ctx, f, due)
+		}
+	}
+}
+
+// dropRecords forgets that it ran the heirs which have since become homes, or gone.
+func (k *Keeper) dropRecords(f *fleet.Config) {
+	for _, v := range f.RunningHeirs() {
+		if fleet.HostOf(f.Heir(v)) != k.Host {
+			_ = f.RecordHeir(v, false) // at worst a process is started, and refused
 		}
 	}
 }
@@ -126,7 +139,7 @@ func (k *Keeper) look(ctx context.Context, c *admin.Client, v fleet.Voter, w vig
 		brief, cancel := context.WithTimeout(ctx, admin.LookTime(ctx))
 		status, err := c.Status(brief, addr, v.Group)
 		cancel()
-		if err == nil && w.phase == running {
+		if err == nil && w.phase == running && runsHere(status.Self) {
 			s.own = &status.Status
 		}
 		if err == nil && status.State == voter.Serving {
@@ -144,24 +157,38 @@ func (k *Keeper) look(ctx context.Context, c *admin.Client, v fleet.Voter, w vig
 	return s
 }
 
+// runsHere reports whether a process is bound to an address of this machine. The host's name may lead to a clone.
+func runsHere(p roster.Process) bool {
+	bound, err := netip.ParseAddrPort(p.Bound)
+	if ip := bound.Addr(); err != nil || ip.IsLoopback() || ip.IsUnspecified() {
+		return true
+	}
+	own, _ := net.InterfaceAddrs()
+	return slices.ContainsFunc(own, func(addr net.Addr) bool {
+		network, ok := addr.(*net.IPNet)
+		return ok && network.IP.Equal(bound.Addr().AsSlice())
+	})
+}
+
 func (k *Keeper) act(f *fleet.Config, v fleet.Voter, s sight) {
 	k.mu.Lock()
 	w := k.vigils[v]
 	next := w.see(time.Now(), s, f.HealAfter())
 	mayStart := next == start && !k.isBusy()
 	k.mu.Unlock()
+	defer k.record(f, v)
 	switch {
 	case next == resume:
 		k.Say("%v has files here, so its heir starts", v)
 	case next == stop:
 		k.Say("%v has another voter, so its heir here is stopped", v)
 	case next == setAside:
-		to, err := moveAside(f.DataDir(v.Group, v.Slot))
+		to, err := retire(f, v)
 		if err != nil {
 			k.Explain(v, "has superseded files here, which keep its heir out: move them away", err)
-			return
+		} else if to != "" {
+			k.Say("the files of %v here are superseded. They are now in %s, which you may delete", v, to)
 		}
-		k.Say("the files of %v here are superseded. They are now in %s, which you may delete", v, to)
 	case mayStart:
 		if err := prepare(f, v, s.storeBytes); err != nil {
 			k.Explain(v, "is silent, and its heir here waits", err)
@@ -171,5 +198,14 @@ func (k *Keeper) act(f *fleet.Config, v fleet.Voter, s sight) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		w.started(time.Now())
+	}
+}
+
+// record has the host's folder show an heir that runs. A full disk does not keep it from running.
+func (k *Keeper) record(f *fleet.Config, v fleet.Voter) {
+	if !slices.Contains(k.Wanted(), v) {
+		return
+	} else if err := f.RecordHeir(v, true); err != nil {
+		k.Explain(v, "would not be started again here if its disk were swapped", err)
 	}
 }

@@ -77,7 +77,10 @@ func (s *sight) readGroup(g *admin.Group, slot int, host string) {
 	}
 	seat := leader.Status.Roster.Seats[slot]
 	s.incumbent, s.storeBytes = incumbent{leader.Status.Era, seat.Voter.Generation}, leader.Status.StoreBytes
-	if leader.Slot == slot || slices.Contains(leader.Status.Hears, slot) {
+	// A follower whose disk hangs answers heartbeats, and is the only kind that waits while its leader serves.
+	p := g.Slots[slot]
+	hangs := leader.Serves() && p.Is(voter.Waiting) && p.Status.Role == voter.Follower && p.Status.Self.Boot == seat.Voter.Boot
+	if leader.Slot == slot || slices.Contains(leader.Status.Hears, slot) && !hangs {
 		s.report = heard
 	} else if !seat.Learner.Exists() {
 		s.report = silent
@@ -159,6 +162,9 @@ func (w *vigil) review(now time.Time, s sight) action {
 	}
 	if !w.wasRefused && !s.isHeldElsewhere {
 		return wait
+	}
+	if s.own != nil && s.own.Grounds == evidence.IncumbentAnswers { // or it would be started again at once
+		w.silence = 0
 	}
 	w.phase = dismissed
 	return stop

@@ -5,9 +5,12 @@ package mounts
 import (
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"example.com/muster/internal/config/fleet"
 )
 
 // Check returns an error if /etc/fstab or one of systemd's mount units puts a disk at one of these directories, and none is there.
@@ -23,6 +26,17 @@ func Check(root fs.FS, dirs ...string) error {
 		}
 	}
 	return nil
+}
+
+// CheckData is Check for a voter's data directory on this machine.
+func CheckData(dir string) error { return Check(os.DirFS("/"), filepath.Dir(dir), dir) }
+
+// CheckSlot is CheckData for a slot's usual directory. It returns an error too if that disk hangs, and does not wait for it.
+func CheckSlot(f *fleet.Config, v fleet.Voter) error {
+	if err := f.CheckDataDisk(v); err != nil {
+		return err
+	}
+	return CheckData(f.DataDir(v.Group, v.Slot))
 }
 
 // column returns the paths in one column of a table, or none if that cannot be read.

@@ -251,7 +251,11 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 // answerChallenge is the incumbent's side. If its seal has been copied, it
 // first writes a new one, to a new file that no copy shares. It does so for each
 // contest, since the copy may also have a seal from an earlier one that was never committed.
+// A voter whose disk hangs is of no use to its group, so it lets the claimant have the slot.
 func (m *member) answerChallenge(leader roster.Incarnation, c *message.Challenge) {
+	if m.writer.timer.Hangs() {
+		return
+	}
 	if c.Copied != (roster.SealHash{}) && c.Nonce != m.resealedFor {
 		if err := m.dir.Reseal(c.Copied); err != nil {
 			m.voter.diskFailed(err)

@@ -1,0 +1,91 @@
+package heirs
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/admintest"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// keeping returns a keeper that has started the heir of the first slot.
+func keeping(t *testing.T) (*Keeper, *fleet.Config) {
+	f, err := fleet.Options{Groups: 1}.Draft(t.TempDir())
+	require.NoError(t, err)
+	f.Heirs = map[string][]string{"g0": {"spare:7000"}}
+	k := &Keeper{Host: "spare", Say: t.Logf, Explain: func(_ fleet.Voter, _ string, err error) { t.Error(err) }}
+	k.Resume(f)
+	k.vigils[fleet.Voter{}].silence = healAfter
+	k.act(f, fleet.Voter{}, sight{report: silent})
+	return k, f
+}
+
+func startsAtBoot(f *fleet.Config) bool {
+	k := &Keeper{Host: "spare"}
+	k.Resume(f)
+	return len(k.Wanted()) > 0
+}
+
+func TestAnHeirWhoseDiskWasSwappedStartsAgain(t *testing.T) {
+	k, f := keeping(t)
+	require.NoError(t, os.RemoveAll(f.DataDir(0, 0)))
+	if !startsAtBoot(f) {
+		t.Error("a reboot would not start it")
+	}
+	for range 2 {
+		k.act(f, fleet.Voter{}, sight{hasFiles: true, isHeldElsewhere: true})
+	}
+	if startsAtBoot(f) {
+		t.Error("a reboot would start it, though its slot has another voter")
+	}
+}
+
+func TestAnHeirOfARetiredGroupDoesNotStartWhenThatIsAddedAgain(t *testing.T) {
+	_, f := keeping(t)
+	require.NoError(t, Forget(f, fleet.Voter{}))
+	if startsAtBoot(f) {
+		t.Error("it would start")
+	}
+}
+
+func TestAClonesRefusalDoesNotStopTheOriginal(t *testing.T) {
+	for bound, isOwn := range map[string]bool{"127.0.0.1:7001": true, "192.0.2.1:7001": false} {
+		admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
+			f.Config.Heirs = map[string][]string{"g0": {f.Config.Addr(0, 0)}}
+			f.Edit = func(s *adminapi.Status) bool {
+				if s.Slot == 0 {
+					s.State, s.Role, s.Grounds, s.Self.Bound = voter.Refused, voter.NoRole, evidence.IncumbentAnswers, bound
+				}
+				return true
+			}
+			k, w := &Keeper{Runs: func(fleet.Voter) bool { return true }}, vigil{phase: running}
+			if next := w.see(time.Now(), k.look(f.T.Context(), m.Client, fleet.Voter{}, w), healAfter); (next == stop) != isOwn {
+				t.Errorf("[quorums-word] when the refused process is at %s, it does %v", bound, next)
+			}
+		})
+	}
+}
+
+func TestAVoterWhoseDiskHangsCountsAsSilent(t *testing.T) {
+	for state, want := range map[voter.State]report{voter.Serving: heard, voter.Waiting: silent} {
+		answers := admintest.Healthy()
+		hung := slices.IndexFunc(answers, func(a admin.Answer) bool { return a.Status.Role == voter.Follower })
+		for _, a := range answers {
+			a.Status.Hears = []int{0, 1, 2, 3, 4}
+		}
+		answers[hung].Status.State = state
+		var s sight
+		s.readGroup(admin.GroupFromAnswers(0, admintest.Homes, answers), hung, "spare")
+		if s.report != want {
+			t.Errorf("a follower that is %s gives %v", state, s.report)
+		}
+	}
+}
