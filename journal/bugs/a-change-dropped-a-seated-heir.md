@@ -8,8 +8,8 @@
 
 **Fix.** Before any change is signed, the groups whose heirs it would drop are asked, and it is refused if one holds its slot. Only a revoked host's heirs go unasked. `widen` prefers the named host, and refuses before it publishes if that does not suit.
 
-**Cost.** Such a change takes one more look. An heir that starts between that look and the publication can still be dropped.
+**Cost.** Such a change takes one more look. An heir that starts between that look and the publication can still be dropped. `placement` therefore fails any voter that its `muster up` would not start again.
 
 **What failed.** A check in each of the two commands would have missed others, such as the first `host add --for-witnesses`, which takes the witnesses' heirs off the groups' hosts.
 
-**Test.** `TestEveryChangeThatDropsAnHeirAsksFirst`, `TestNoChangeDropsAnHeirThatHoldsItsSlot` and `TestTheSixthSlotsGoOnTheHostThatIsNamed`.
+**Test.** `TestEveryChangeThatDropsAnHeirAsksFirst`, `TestNoChangeDropsAnHeirThatHoldsItsSlot`, `TestAVoterThatItsHostWouldNotStartAgainFailsPlacement` and `TestTheSixthSlotsGoOnTheHostThatIsNamed`.

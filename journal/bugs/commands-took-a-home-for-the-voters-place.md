@@ -6,8 +6,8 @@
 
 **Cause.** Each of those read `fleet.toml`, and not the roster. `site status` also counted only quorums.
 
-**Fix.** `site` keeps the post at which the roster has each voter, or without a roster a running heir's, and reads its costs from [the table of places](../placement-table.md). A voter works out who should lead from its roster's addresses. `rotate` compares with the certificate of the voter's host. A look that finds no roster asks the heirs too.
+**Fix.** `site` keeps the post at which the roster has each voter, or without a roster a running heir's, and reads its costs from [the table of places](../placement-table.md). A voter works out who should lead from its roster's addresses. `rotate` compares with the certificate of the voter's host. A look that finds no roster asks the heirs too, and commands exchange the fleet's files with a host that has only heirs.
 
 **Cost.** A voter compares five addresses in each turn. A look at a group that is down asks up to five more.
 
-**Test.** `TestAnHeirCountsWhileItsGroupIsDown`, `TestAnHeirOnADrainedHostLeadsLast`, `TestAnHeirShouldHoldItsOwnHostsCertificate`, `TestASlotThatAnHeirTookInMidMoveReturns`, `TestTheLossOfEveryFarVoterCountsAsAStop` and `TestALookAsksTheHeirsIfNoHomeAnswers`.
+**Test.** `TestAnHeirCountsWhileItsGroupIsDown`, `TestAnHeirOnADrainedHostLeadsLast`, `TestAnHeirShouldHoldItsOwnHostsCertificate`, `TestASlotThatAnHeirTookInMidMoveReturns`, `TestTheLossOfEveryFarVoterCountsAsAStop`, `TestAHostThatRunsOnlyAnHeirIsAskedToo` and `TestALookAsksTheHeirsIfNoHomeAnswers`.

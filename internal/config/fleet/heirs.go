@@ -48,6 +48,15 @@ func (c *Config) AddrOn(v Voter, host string) string {
 	return cmp.Or(c.HomeOn(v, host), c.HeirOn(v, host), c.Addr(v.Group, v.Slot))
 }
 
+// HeirsByHost returns the addresses of each host's heirs.
+func (c *Config) HeirsByHost() map[string][]string {
+	addrs := map[string][]string{}
+	for _, addr := range c.heirAddrs() {
+		addrs[HostOf(addr)] = append(addrs[HostOf(addr)], addr)
+	}
+	return addrs
+}
+
 // CountHeirs returns how many slots have one.
 func (c *Config) CountHeirs() int { return len(c.heirAddrs()) }
 

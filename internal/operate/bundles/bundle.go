@@ -76,6 +76,13 @@ func (e *Exchange) addrsByHost(earlier ...*fleet.Config) map[string][]string {
 	return all
 }
 
+// withHeirs adds the hosts that have no slot's home, and may be running heirs.
+func (e *Exchange) withHeirs(hosts map[string][]string) map[string][]string {
+	all := cmp.Or(e.folder.Published(), e.folder).HeirsByHost()
+	maps.Copy(all, hosts)
+	return all
+}
+
 func (e *Exchange) request(
 	ctx context.Context, method, addr, path, unless string, body []byte,
 ) (*http.Response, error) {
@@ -228,7 +235,8 @@ func (e *Exchange) askAll(ctx context.Context, hosts map[string][]string, own *b
 func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.Bundle) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hosts, own := e.addrsByHost(), e.folder.Bundle()
+	homes, own := e.addrsByHost(), e.folder.Bundle()
+	hosts := e.withHeirs(homes)
 	sightings := e.askAll(ctx, hosts, own)
 	e.heard = nil
 	var unfetched []sighting
@@ -240,6 +248,7 @@ func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.B
 		}
 	}()
 	var enough <-chan time.Time
+	lacking := len(homes)/2 + 1
 	for range hosts {
 		var s sighting
 		select {
@@ -261,7 +270,10 @@ func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.B
 				found = append(found, b)
 			}
 		}
-		if quick && len(e.heard) == len(hosts)/2+1 {
+		if homes[s.host] != nil {
+			lacking--
+		}
+		if quick && lacking == 0 && enough == nil {
 			enough = time.After(admin.NamePatience)
 		}
 	}
@@ -387,7 +399,7 @@ func (e *Exchange) Spread(ctx context.Context, earlier ...*fleet.Config) (hosts 
 	asks.Add(1)
 	missed = map[string]error{}
 	serving := e.folder.EveryHost()
-	for host, addrs := range e.addrsByHost(earlier...) {
+	for host, addrs := range e.withHeirs(e.addrsByHost(earlier...)) {
 		if own.Trust.Hosts[host] == nil {
 			continue // it has been revoked, so it could not take the bundle, and may be a thief who stalls
 		}

@@ -21,7 +21,13 @@ func (e *Exchange) CheckHeard() error {
 	if e.unfetched != nil {
 		return e.unfetched
 	}
-	return e.checkMajority(len(e.heard))
+	return e.checkMajority(len(e.atHomes(e.heard)))
+}
+
+// atHomes leaves out the hosts that have only heirs, which are no part of a majority.
+func (e *Exchange) atHomes(sightings []sighting) []sighting {
+	heirs, homes := e.folder.HeirsByHost(), e.addrsByHost()
+	return slices.DeleteFunc(slices.Clone(sightings), func(s sighting) bool { return heirs[s.host] != nil && homes[s.host] == nil })
 }
 
 func (e *Exchange) checkMajority(heard int) error {
@@ -45,7 +51,7 @@ func (e *Exchange) checkFirstOffer(own *bundle.Bundle, sightings []sighting) err
 	if err := e.checkUndoesNothing(own, heads); err != nil || len(heads) == 0 {
 		return err
 	}
-	if err := e.checkMajority(len(heads)); err != nil {
+	if err := e.checkMajority(len(outranked(own, e.atHomes(sightings)))); err != nil {
 		return fmt.Errorf("%w, and %w. Run `muster apply` once more answer, or with --force", ErrWithheld, err)
 	}
 	return nil

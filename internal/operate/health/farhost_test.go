@@ -61,3 +61,19 @@ func TestAHostThatIsUpIsNotSaidToHaveFallenSilent(t *testing.T) {
 		t.Errorf("got %+v", p)
 	}
 }
+
+func TestAVoterThatItsHostWouldNotStartAgainFailsPlacement(t *testing.T) {
+	f := crossedFleet(t)
+	addrs := f.Peers(0)
+	addrs[0] = "spare:7000"
+	g := seatedAt(addrs...)
+	g.Slots[0].Status.Supervised = true
+	in := &inspection{Client: admin.NewClient(f), Report: &Report{Groups: []*admin.Group{g}}}
+	if _, problems := in.placement(); !strings.Contains(fmt.Sprint(problems), "would not start it again") {
+		t.Errorf("got %v", problems)
+	}
+	f.Heirs = map[string][]string{"g0": {addrs[0]}}
+	if problems := in.unlisted(g); len(problems) > 0 {
+		t.Errorf("for an heir, got %v", problems)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/witness"
 )
 
 // placement judges where the voters run now, whatever fleet.toml says. It gives no verdict on a fleet with fewer
@@ -49,6 +50,7 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 		if len(found) > 0 && in.Config.CheckNoneLost() != nil {
 			found[0].Advice, found[0].Many.Advice = lostHostsAdvice, lostHostsAdvice
 		}
+		found = append(found, in.unlisted(g)...)
 		g.Problems, problems = append(g.Problems, found...), append(problems, found...)
 	}
 	if len(problems) > 0 {
@@ -71,6 +73,24 @@ func (in *inspection) entangledWitnesses() []admin.Problem {
 
 // lostHostsAdvice takes the place of a rebalance, which is refused while a site is lost.
 const lostHostsAdvice = "Return the lost hosts, or add others and remove the lost ones."
+
+// unlisted finds the voters that `muster up` keeps running though fleet.toml has dropped them. It would not start them again.
+func (in *inspection) unlisted(g *admin.Group) (problems []admin.Problem) {
+	for _, p := range g.Slots {
+		v, host := fleet.Voter{Group: g.Number, Slot: p.Slot}, fleet.HostOf(p.Addr)
+		if !p.Serves() || !p.Status.Supervised || in.Config.HasVoter(v) != nil || fleet.HostOf(in.Config.AddrOn(v, host)) == host {
+			continue
+		}
+		problems = append(problems, admin.Problem{
+			Group: g.Number, Health: admin.Degraded,
+			What:    fmt.Sprintf("slot %d serves on %s, where fleet.toml does not put it, so that host would not start it again", p.Slot, host),
+			Advice:  "If a command that moves it has stopped, run that again. Otherwise start the slot's home, and give it the slot:",
+			Command: in.Command("replace", "%s --slot %d --with %s", witness.GroupFlag(g.Number), p.Slot, in.Config.Addr(g.Number, p.Slot)),
+			Many:    admin.Remedy{What: "voters serve where fleet.toml does not put them", Advice: "To see a group's:", Command: in.Command("status", "--group G")},
+		})
+	}
+	return problems
+}
 
 // hostCrowding finds the host that a group could not do without.
 func hostCrowding(placement fleet.Placement, group int) []admin.Problem {

@@ -267,6 +267,7 @@ func (o *Operator) drive(ctx context.Context, review func(*Layout) error, next r
 			continue
 		case isPermanent(wait) && stalled > settleTime:
 			return nil, wait
+		case wait == nil && stalled <= o.Patience: // the witnesses need no more, or a group has been left out, so the next look has news
 		case stalled > o.Patience:
 			return nil, fmt.Errorf("gave up waiting after %v: %w", o.Patience, wait)
 		case stalled > settleTime:
