@@ -10,6 +10,6 @@
 
 **Cost.** Such a change takes one more look. An heir that starts between that look and the publication can still be dropped. `placement` therefore fails any voter that its `muster up` would not start again.
 
-**What failed.** A check in each of the two commands would have missed others, such as the first `host add --for-witnesses`, which takes the witnesses' heirs off the groups' hosts.
+**What failed.** A check in each of the two commands would have missed others, such as the first `host add --for-witnesses`, which takes the witnesses' heirs off the groups' hosts. Our first guard refused whenever a process ran at the heir's address in a group that was down. `TestADeadHostIsRemovedAfterAPowerCutInTheMiddleOfAMove` showed that a moved slot's old process may run there, so the homes must now be silent too.
 
 **Test.** `TestEveryChangeThatDropsAnHeirAsksFirst`, `TestNoChangeDropsAnHeirThatHoldsItsSlot`, `TestAVoterThatItsHostWouldNotStartAgainFailsPlacement` and `TestTheSixthSlotsGoOnTheHostThatIsNamed`.

@@ -12,7 +12,7 @@ func (c *Config) RollCallPlaces(group int) roster.Places {
 	inService := map[int][]string{} // by slot
 	for slot := range c.row(group) {
 		v := Voter{group, slot}
-		inService[slot] = slices.DeleteFunc(append(c.Homes(v), c.Heir(v)), func(addr string) bool { return addr == "" || c.IsLost(HostOf(addr)) })
+		inService[slot] = slices.DeleteFunc(c.Places(v), func(addr string) bool { return addr == "" || c.IsLost(HostOf(addr)) })
 	}
 	places := roster.Places{InService: func(p roster.Process) bool { return slices.Contains(inService[p.Slot], p.Addr) }}
 	x := c.Crossing()

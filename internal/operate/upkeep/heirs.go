@@ -27,8 +27,12 @@ func checkHeirsIdle(ctx context.Context, c *admin.Client, voters []fleet.Voter) 
 				continue
 			}
 			seat, heir, home := g.Roster.Seats[v.Slot], c.Config.Heir(v), fleet.HostOf(c.Config.Addr(v.Group, v.Slot))
-			runs := slices.ContainsFunc(g.Running(), func(p admin.Process) bool { return p.Addr == heir })
-			if seat.Voter.Addr == heir || seat.Learner.Addr == heir || runs && !g.Slots[v.Slot].Serves() {
+			runsAt := func(addr string) bool {
+				return slices.ContainsFunc(g.Running(), func(p admin.Process) bool { return p.Addr == addr })
+			}
+			// A slot's last home may have become its heir's address, and its superseded process may still run there.
+			standsAlone := runsAt(heir) && !slices.ContainsFunc(c.Config.Homes(v), runsAt)
+			if seat.Voter.Addr == heir || seat.Learner.Addr == heir || standsAlone {
 				return fmt.Errorf("%v has passed from %s to its heir at %s, which this change would drop, so nothing has been published. "+
 					"First run `%s`; or if that host is gone for good, `%s`",
 					v, home, heir, c.Command("site return", "%s", home), c.Command("host remove", "%s --gone", home))
