@@ -150,7 +150,7 @@ var failoverMutants = []mutant{
 		{"protocol/voter/pump.go", "m.rounds.awaitSuccessor(m.leader.term)", ""},
 	}},
 	{"a slow leader is forgiven at once", "TestALeaderOnASlowMachineHandsOverAndIsLeftAlone", []edit{
-		{"tuning/succession/succession.go", "s.Pinger.pingAll(&Ping{Slow: true})", ""},
+		{"tuning/succession/succession.go", "\t\ts.Pinger.pingAll(&Ping{Slow: true})", ""},
 	}},
 	{"one bad second moves a leader", "TestALeaderThatIsSlowForAMomentStays", []edit{
 		{"tuning/succession/succession.go", "lost && step != measuringAgain:", "lost && false:"},

@@ -45,6 +45,12 @@ var givenUpMutants = []mutant{
 	{"a roll call chooses between a disk and its copy by chance", "TestARollCallSeatsTheDisksThatHaveStayedAndNotTheirCopies", []edit{
 		{"protocol/evidence/verdict.go", "case r.Addr == voter.Addr && r.Bound == voter.Bound:", "case false:"},
 	}},
+	{"a voter's memory does not count against its disk", "TestAVoterThatRemembersMoreThanItsDiskHasContradictsThePlan", []edit{
+		{attestFile, "r.Memory.Stored.Compare(log.Last) > 0", "false"},
+	}},
+	{"a take-over goes on from disks that a voter contradicts", "operate/sites.TestATakeOverLeavesAGroupStoppedIfAVoterRemembersMore", []edit{
+		{"operate/sites/takeover.go", " && !survey.Contradicted", ""},
+	}},
 	{"a zone is given up though it has begun an era", "operate/sites.TestAZoneThatHasBegunAnEraIsNotGivenUp", []edit{
 		{"operate/sites/takeover.go", "return t.checkOwners(l, g, part.Survey.Owners)", "return nil"},
 	}},

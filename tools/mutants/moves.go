@@ -24,7 +24,7 @@ var moveMutants = []mutant{
 		{"protocol/voter/member.go", "m.pinger.Work(m.lacksAnOwner() ||", "m.pinger.Work("},
 	}},
 	{"leadership passes between voters that lack an owner", "TestVotersThatAllMissedAResizeKeepTheirLeader", []edit{
-		{"tuning/succession/succession.go", "slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids)", "slices.Clone(reachable)"},
+		{"tuning/succession/succession.go", "handToOneOf(slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids)", "handToOneOf(slices.Clone(reachable)"},
 	}},
 	{"an install at a past epoch", "TestALateParcelOrOrderDoesNotReviveAHashSlotThatWentThereAndBack", []edit{
 		{"store/session/move.go", "case all(known, m, isPast):\n\t\treturn keyspace.Installed", "case all(known, m, isExactly):\nreturn keyspace.Installed\ncase true:\nreturn keyspace.Awaited"},

@@ -124,9 +124,10 @@ func (o *Operator) planTakeOver(ctx context.Context, l *Layout) *TakeOver {
 	return t
 }
 
+// hasThreeDisks reports whether three disks are current, and no voter remembers more than they have.
 func hasThreeDisks(survey *orders.Plan) bool {
 	current := slices.DeleteFunc(slices.Clone(survey.Slots.All()), func(s orders.PlanSlot) bool { return s.Condition != evidence.Current })
-	return roster.Five.Commits(len(current))
+	return roster.Five.Commits(len(current)) && !survey.Contradicted
 }
 
 // checkWitness returns an error unless the terms, which may be nil, let a witness restart with no records.

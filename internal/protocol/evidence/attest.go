@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"slices"
+
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
 )
@@ -15,6 +17,13 @@ type Memory struct {
 	Boot roster.BootKey
 	// Stored is the last entry that it has synced.
 	Stored storage.EntryID
+}
+
+// remembersMore reports whether some process has stored an entry that a log lacks, and which may have been committed.
+func (s *Survey) remembersMore(log *Summary) bool {
+	return log.Roster != nil && slices.ContainsFunc(s.Respondents, func(r Respondent) bool {
+		return r.Memory.Who.Era >= log.Roster.Era && r.Memory.Stored.Compare(log.Last) > 0
+	})
 }
 
 // attests reports whether a log has every entry that its era has committed.
