@@ -18,6 +18,7 @@ import (
 
 // A pipelineHook gives each of the cluster's pipelines a set of the commands that may not be sent again:
 // the writes that may have been applied, and the reads before them, which would see those writes.
+// It has each one's error, since go-redis overwrites them all if the context ends between two attempts.
 type pipelineHook struct{}
 
 type spentKey struct{}
@@ -27,7 +28,18 @@ func (pipelineHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook { retu
 
 func (pipelineHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
 	return func(ctx context.Context, cmds []redis.Cmder) error {
-		return next(context.WithValue(ctx, spentKey{}, new(sync.Map)), cmds)
+		spent := new(sync.Map)
+		err := next(context.WithValue(ctx, spentKey{}, spent), cmds)
+		for _, cmd := range cmds {
+			if stored, isSpent := spent.Load(cmd); isSpent {
+				own, _ := stored.(error)
+				cmd.SetErr(own)
+				if errors.Is(own, client.ErrUnknown) && !errors.Is(err, client.ErrUnknown) {
+					err = errors.Join(own, err)
+				}
+			}
+		}
+		return err
 	}
 }
 
@@ -76,11 +88,12 @@ func (h attemptHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.P
 				spent.Delete(cmd)
 			case commands.MayWrite(cmd.Name()):
 				overtaken = true
+				spent.Store(cmd, cmd.Err())
 			case overtaken:
-				spent.Store(cmd, nil)
 				if failure != nil && !isReply {
 					cmd.SetErr(errors.Join(fmt.Errorf("%w: a read before a write got no reply: %v", client.ErrUnknown, failure), ctx.Err()))
 				}
+				spent.Store(cmd, cmd.Err())
 			}
 		}
 		return err

@@ -111,7 +111,7 @@ var coreMutants = []mutant{
 		after("store/storage/check.go", "func (o *Writer) locate(f writtenFile, size int64) (Info, error) {", "return f.info, nil"),
 	}},
 	{"an acknowledgement before the sync", "TestRandom", []edit{
-		{"protocol/voter/logwriter.go", "w.next.acks = append(w.next.acks, response)", "w.written(&write{acks: []*pb.Message{response}})"},
+		{"protocol/voter/logwriter.go", "w.next.await(response)", "w.written(&write{acks: []*pb.Message{response}})"},
 	}},
 	{"an append without a sync", "TestRandom", []edit{
 		{"store/storage/append.go", "o.out.syncAndMark()", "o.out.write()"},
