@@ -26,7 +26,7 @@ const (
 	// AmendPath takes a keyspace.Amendment as a signed call, at a group's leader, and answers as MovePath does.
 	AmendPath = "/v1/amend"
 
-	// ParcelPath is where the source's leader posts the parcel to the target's.
+	// ParcelPath is where the source's leader posts the parcel to the target's, or to one of its own followers, which passes it on.
 	ParcelPath = "/v1/parcel"
 	// SendingPath is where the target asks that voter whether it is sending the batch whose digest is the parameter sha256.
 	SendingPath = "/v1/parcel/sending"

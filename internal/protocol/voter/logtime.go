@@ -70,17 +70,25 @@ type drain struct {
 	// While watching is set, the consumers have yet to be seen to reach the event numbered owed.
 	watching bool
 	owed     uint64
-	pause    timers.Timer
+	// pause is the latest of so many pauses. They are for one command, which has ended once wanted is over.
+	pause, wanted timers.Timer
+	pauses        int
 }
 
 func (l *leader) helpDrain() {
 	d, orders := &l.drain, l.Sessions.Drainings()
+	if d.wanted.Over() {
+		d.pause, d.pauses = timers.Timer{}, 0
+	}
+	if orders != d.orders {
+		d.wanted = l.clock.WaitForNextOrder()
+	}
 	switch first, end := l.Sessions.Events(); {
 	case orders == d.orders || !d.pause.Over():
 	case !d.watching:
 		d.watching, d.owed = true, end
 	case first >= d.owed:
-		d.watching, d.pause = false, l.clock.WaitForConsumers()
+		d.watching, d.pause, d.pauses = false, l.clock.WaitForConsumers(d.pauses), d.pauses+1
 	}
 	d.orders = orders
 	if !d.pause.Over() {

@@ -37,6 +37,8 @@ type common struct {
 	sampling atomic.Int32 // how many of the samplers are in use
 	samplers [maxSamplers]atomic.Pointer[sampler]
 
+	ownAnchors ownAnchors
+
 	// These are under that lock.
 	porters, owedRings []*Service
 	working            []*Service // the first of the porters

@@ -29,5 +29,5 @@ func (s *server) consumers(_ http.ResponseWriter, r *http.Request) (any, error) 
 	if err := s.checkMayReadNames(r); err != nil {
 		return nil, err
 	}
-	return ask(r.Context(), s, commandTimeout, func(answer func([]session.Lag, error)) { answer(s.voter.Sessions().Lags(), nil) })
+	return ask(r.Context(), s, commandTimeout, func(answer func([]session.Lag, error)) { answer(s.voter.Sessions().LagsWithGaps(), nil) })
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/bounded"
 	"example.com/muster/internal/store/keyspace"
@@ -62,6 +63,16 @@ type parcelSender struct {
 // failures counts the attempts that have failed since a group last answered.
 type failures struct{ all, timeouts int }
 
+// directAttempts outlast an election in the target, and reach each of its members.
+const directAttempts = 6
+
+// relay returns the slot of the source that is to pass the next batch on, if any. Two leaders may have no path between them,
+// and a move cannot be cancelled. So after the direct attempts, every other one goes through each follower in turn.
+func (f failures) relay(own int) (slot int, relays bool) {
+	later := f.all - directAttempts
+	return (own + 1 + later/2%(fleet.Slots-1)) % fleet.Slots, later >= 0 && later%2 == 0
+}
+
 // send goes to the leader that the routing map names. The map is only a hint, so after
 // each failure it goes to the next member instead, and follows that one's redirect.
 func (p *parcelSender) send(b *courier.Batch) (courier.Receipt, error) {
@@ -72,15 +83,16 @@ func (p *parcelSender) send(b *courier.Batch) (courier.Receipt, error) {
 	p.mu.Lock()
 	failed := p.failures[target]
 	p.mu.Unlock()
-	route, wire := routes.Route(target), b.Encode(p.credentials.GroupKey())
+	wire := b.Encode(p.credentials.GroupKey())
 	timeout := min(parcelTimeout<<min(failed.timeouts, 8), longestParcelTimeout)
-	digest := batchDigest(wire)
-	p.departures.Store(digest, nil)
-	defer p.departures.Delete(digest)
+	defer p.vouchFor(wire)()
 
-	reply, leader, err := p.post(target, route.Members[(route.Leader+failed.all)%len(route.Members)], wire, timeout)
-	if leader != "" {
-		reply, _, err = p.post(target, leader, wire, timeout)
+	var reply []byte
+	var err error
+	if slot, relays := failed.relay(p.cfg.Slot); relays {
+		reply, _, err = p.postParcel(p.cfg.Group, routes.Route(p.cfg.Group).Members[slot], wire, 2*timeout)
+	} else {
+		reply, err = p.postToLeaderOf(target, failed.all, wire, timeout)
 	}
 	var receipt courier.Receipt
 	if err == nil {
@@ -89,7 +101,12 @@ func (p *parcelSender) send(b *courier.Batch) (courier.Receipt, error) {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err == nil {
+	if _, relays := failed.relay(p.cfg.Slot); err == nil && relays {
+		if receipt.Stage == keyspace.Installed { // the next parcel makes one direct attempt, and then goes the same way
+			p.failures[target] = failures{all: failed.all - 1}
+		}
+		return receipt, nil
+	} else if err == nil {
 		delete(p.failures, target)
 		return receipt, nil
 	}
@@ -107,14 +124,42 @@ func isTimeout(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) && !inDial
 }
 
-// post returns the reply, or an error and perhaps the address of the leader.
-func (p *parcelSender) post(target int, addr string, body []byte, timeout time.Duration) (reply []byte, leader string, _ error) {
+// relayParcel passes on a batch that this voter's own leader vouches for, and returns the target's receipt.
+func (s *server) relayParcel(r *http.Request, target int, wire []byte) ([]byte, error) {
+	if err := s.checkSender(r, s.cfg.Group, wire); err != nil {
+		return nil, err
+	} else if target >= s.gossip.Map().Groups() {
+		return nil, fmt.Errorf("this voter does not know group %d: its fleet.toml is behind", target)
+	}
+	defer s.vouchFor(wire)()
+	return s.postToLeaderOf(target, 0, wire, longestParcelTimeout)
+}
+
+// vouchFor has this voter tell a batch's receiver that it is sending that, until done is called.
+func (s *server) vouchFor(wire []byte) (done func()) {
+	digest := batchDigest(wire)
+	s.departures.Store(digest, nil)
+	return func() { s.departures.Delete(digest) }
+}
+
+// postToLeaderOf begins so many members past the one that the routing map names, and follows its redirect.
+func (s *server) postToLeaderOf(target, skipped int, wire []byte, timeout time.Duration) ([]byte, error) {
+	route := s.gossip.Map().Route(target)
+	reply, leader, err := s.postParcel(target, route.Members[(route.Leader+skipped)%len(route.Members)], wire, timeout)
+	if leader != "" {
+		reply, _, err = s.postParcel(target, leader, wire, timeout)
+	}
+	return reply, err
+}
+
+// postParcel returns the reply, or an error and perhaps the address of the leader.
+func (s *server) postParcel(target int, addr string, body []byte, timeout time.Duration) (reply []byte, leader string, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	sender := courier.Sender(p.cfg.Group, target, p.credentials.GroupKey())
+	sender := courier.Sender(s.cfg.Group, target, s.credentials.GroupKey())
 	to := adminapi.Callee{Group: target, Seated: true} // the target's key, which signs the receipt, is on five disks
-	response, err := p.parcelCaller.DoAt(ctx, to, http.MethodPost, addr, adminapi.ParcelPath, body,
-		adminapi.Header{Name: adminapi.SenderHeader, Value: sender}, adminapi.Header{Name: adminapi.SenderSlotHeader, Value: strconv.Itoa(p.cfg.Slot)})
+	response, err := s.parcelCaller.DoAt(ctx, to, http.MethodPost, addr, adminapi.ParcelPath, body,
+		adminapi.Header{Name: adminapi.SenderHeader, Value: sender}, adminapi.Header{Name: adminapi.SenderSlotHeader, Value: strconv.Itoa(s.cfg.Slot)})
 	if err != nil {
 		return nil, "", fmt.Errorf("%s: %w", addr, err)
 	}

@@ -203,6 +203,9 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) (any, error) {
 	case err != nil:
 		return nil, refusal{http.StatusBadRequest, "the parcel is refused: " + err.Error()}
 	}
+	if source == s.cfg.Group && batch.Move.Source == source {
+		return s.relayParcel(r, batch.Move.Target, wire)
+	}
 	if err := s.acceptMove(&batch.Move, batch.Move.Target); err != nil {
 		return nil, err
 	}

@@ -39,6 +39,13 @@ func (b *Backup) Tally(ctx context.Context) ([]*keyspace.Holding, error) {
 		return b.readPart(ctx, &b.Parts[i], func(it *session.Item) error {
 			if it.Kind == session.SessionItem {
 				h.Sessions[it.HashSlot()]++
+				for l := range it.Labels.All() {
+					if l.Kind == session.Alias { // the repair reserves it, in whichever group has its hash slot
+						h.Bytes[keyspace.HashSlot(l.Name)] += (&session.Item{Key: l.Name, Value: it.Key}).Memory()
+					}
+				}
+			}
+			if !it.Kind.OfEveryGroup() {
 				h.Bytes[it.HashSlot()] += it.Memory()
 			}
 			return nil

@@ -95,7 +95,7 @@ func (s *Store) takeBackHistory(p *parcel) {
 	for _, piece := range p.pieces {
 		for d := newDecoder(piece); d.More(); {
 			if it := d.parcelItem(); it.kind == itemReply {
-				s.unpackReply(it.reply)
+				s.unpackReply(it.reply, s.replyDeadline())
 			} else if it.kind == itemSelectedEvent {
 				s.unpackEventItem(&it)
 			}
@@ -182,6 +182,11 @@ func (s *Store) Holding(group int) *keyspace.Holding {
 		}
 		if records := int64(sessions.records + reservations.records); records > 0 {
 			h.Bytes[hashSlot] = sessions.bytes + reservations.bytes + records*(indexEntryBytes+pageBytes/pageSize) + int64(sessions.postings)*postingBytes
+		}
+	}
+	for hashSlot, replies := range s.replies.countByHashSlot() {
+		if replies > 0 && ms.servesHashSlot(hashSlot) {
+			h.Bytes[hashSlot] += int64(replies) * replyMemoryBytes
 		}
 	}
 	for _, p := range ms.outgoing {

@@ -72,6 +72,9 @@ func (it *Item) Memory() int64 {
 	if it.TTL > 0 {
 		size += deadlineBytes
 	}
+	if it.Labels.hasTimers() {
+		size += deadlineBytes
+	}
 	return size
 }
 

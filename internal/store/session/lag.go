@@ -1,5 +1,7 @@
 package session
 
+import "bytes"
+
 // A Lag is how far one consumer is behind.
 type Lag struct {
 	Consumer []byte `json:"consumer"`
@@ -20,6 +22,34 @@ func (s *Store) Lags() (lags []Lag) {
 		lags = append(lags, Lag{Consumer: name, Selective: f.selection != nil, Unread: f.end() - next, Missed: next - cursor, Bytes: f.bytes})
 	}
 	return lags
+}
+
+// LagsWithGaps also counts the gaps that a restore or a recovery has left as missed, and no gap as unread. It looks as far as a read would.
+func (s *Store) LagsWithGaps() []Lag {
+	lags := s.Lags()
+	for i := range lags {
+		lag, f := &lags[i], &s.feed
+		if lag.Selective {
+			f = s.selective.find(lag.Consumer)
+		}
+		for next, end := f.end()-lag.Unread, min(f.end(), f.end()-lag.Unread+MaxPage); next < end; next++ {
+			if missed, isGap := f.gapAt(next, lag.Consumer); isGap {
+				lag.Unread, lag.Missed = lag.Unread-1, lag.Missed+missed
+			}
+		}
+	}
+	return lags
+}
+
+// gapAt reports whether an event is a gap, and of how many events that tells a consumer.
+func (f *feed) gapAt(number uint64, consumer []byte) (missed uint64, isGap bool) {
+	if f.selection != nil {
+		event, _ := CutEvent(f.event(number))
+		return event.Count, event.Kind == gap
+	}
+	var r record
+	isGap = r.parse(f.event(number)) && r.isGap()
+	return uint64(bit(bytes.Equal(r.key, consumer))), isGap
 }
 
 // TakeDropped returns how many events this replica has dropped for want of room since the last call. That is not replicated state.

@@ -342,7 +342,7 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 			s.unpackRecord(&s.reservations, it.bytes)
 			work += s.recordWeight()
 		case itemReply:
-			s.unpackReply(it.reply)
+			s.unpackReply(it.reply, s.replyDeadline())
 			work += replyWeight
 		}
 	}
@@ -351,9 +351,9 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 
 // unpackReply skips a reply that is still here from before its hash slot left. Replies
 // stay in a source until their time is over, so each move back would otherwise double them.
-func (s *Store) unpackReply(r reply) {
+func (s *Store) unpackReply(r reply, until uint32) {
 	if old := s.replies.find(r.id, s.now); old == nil || old.arguments != r.arguments || old.version != r.version {
-		r.until = s.replyDeadline()
+		r.until = until
 		s.replies.add(r)
 	}
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"time"
 
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
@@ -119,7 +120,7 @@ func (s *Store) storeItem(it *Item) error {
 		status = s.put(&s.reservations, &e)
 	case ReplyItem:
 		r, _ := it.reply()
-		s.unpackReply(r)
+		s.unpackReply(r, s.restoredDeadline(it.TTL))
 	case SelectionItem:
 		s.loadSelection(it)
 	case FencedOwnerItem:
@@ -131,6 +132,23 @@ func (s *Store) storeItem(it *Item) error {
 		return errNotLoaded
 	}
 	return nil
+}
+
+// RestoredRepliesLevel is the feature level from which a backup's reply keeps only the time that it had left.
+const RestoredRepliesLevel = EighthLevel
+
+// restoredDeadline returns the until of such a reply. Its write can be repeated for no longer than at the backup's cut, and
+// a whole window more would leave the group too little room for its former load. Replies are forgotten in order, so none goes before an earlier one.
+func (s *Store) restoredDeadline(left time.Duration) uint32 {
+	afresh := s.replyDeadline()
+	if s.level < RestoredRepliesLevel || left <= 0 {
+		return afresh
+	}
+	until := uint32(min((s.now+min(left, MaxTTL))/time.Second+1, time.Duration(afresh)))
+	if s.replies.len > 0 {
+		until = max(until, s.replies.at(s.replies.len-1).until)
+	}
+	return until
 }
 
 func (r *Restoration) appendTo(buf []byte) []byte {

@@ -80,10 +80,20 @@ func (s *Store) loadSalvaged(pieces [][]byte, empty []keyspace.Range) {
 		s.RaiseLevel(LoadOp("", 0, piece).Level())
 		_ = ReadItems(piece, func(it *Item) error { // they were checked as they came, and only a full table refuses one
 			isKnown := it.Kind == ConsumerItem && s.feed.find(it.Key) >= 0
-			if it.Kind.OfEveryGroup() && !isKnown || !it.Kind.OfEveryGroup() && keyspace.Contains(empty, it.HashSlot()) {
+			if it.Kind.OfEveryGroup() && !isKnown {
 				return s.storeItem(it)
+			} else if !it.Kind.OfEveryGroup() && keyspace.Contains(empty, it.HashSlot()) {
+				return s.storeUnannounced(it)
 			}
 			return nil
 		})
 	}
+}
+
+// storeUnannounced makes no event, as a restore makes none. The session is not new, and its consumers are told of a gap.
+func (s *Store) storeUnannounced(it *Item) error {
+	feeds := s.selective.feeds
+	defer func() { s.selective.feeds = feeds }()
+	s.selective.feeds = nil
+	return s.storeItem(it)
 }

@@ -58,8 +58,14 @@ func (c *Clock) RestAfterScan() Timer   { return c.after(c.Disk.Scan) }
 func (c *Clock) BacklogOfScan() Timer   { return c.after(min(c.Disk.Scan, c.Timing.Retry)) }
 func (c *Clock) ScanDelaysVoting() bool { return c.Disk.Scan > c.Timing.Election }
 
-// WaitForConsumers is how long a leader stops expiry so that they can catch up. Each such wait brings a slow one that much closer.
-func (c *Clock) WaitForConsumers() Timer { return c.after(c.Timing.LogTime / 2) }
+// WaitForConsumers is how long a leader stops expiry so that they can catch up, after so many earlier waits.
+// Each is twice the last, or a consumer that polls less often than that would never read during one.
+func (c *Clock) WaitForConsumers(earlier int) Timer {
+	return c.after(c.Timing.LogTime / 2 << min(earlier, 6))
+}
+
+// WaitForNextOrder is how long a command that repeats its order may be silent before it counts as gone.
+func (c *Clock) WaitForNextOrder() Timer { return c.after(c.Timing.LogTime) }
 
 // These say when to do something again.
 

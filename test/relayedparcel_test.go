@@ -1,0 +1,31 @@
+//go:build full
+
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
+)
+
+func TestAMoveEndsThoughItsTwoLeadersCannotReachEachOther(t *testing.T) {
+	rigtest.OnNetwork(t, rig.Options{Groups: 2}, func(f *rig.Fleet) {
+		groups := f.Boot()
+		var source, target *rig.Process
+		f.Await("each group is led by the voter that it prefers, and so keeps its leader", func() error {
+			source, target = f.Leader(groups[0]...), f.Leader(groups[1]...)
+			if source.Slot != f.Config.Preference(0)[0] || target.Slot != f.Config.Preference(1)[0] {
+				return fmt.Errorf("slots %d and %d lead", source.Slot, target.Slot)
+			}
+			return nil
+		})
+		must(t, f.Network.Partition([]string{source.Host}, []string{target.Host}))
+		f.MustRun("move", "--hash-slots", "0-9", "--to", "1", "--timeout", f.Patience.String())
+		if census := admin.NewClient(f.Config).Census(t.Context()); len(census.Frozen) > 0 || census.Map.Owner(0) != 1 {
+			t.Errorf("group %d has the hash slots, and %v are frozen", census.Map.Owner(0), census.Frozen)
+		}
+	})
+}
