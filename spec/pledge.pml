@@ -19,6 +19,8 @@ typedef Command { byte step; bit group; byte seen[2]; bool recorded[2]; byte ord
 Witness witness[2];
 Command command[COMMANDS];
 
+bool shows_frozen; /* a stale record of the source has survived, from between the freeze and the drop */
+
 bool one_owner = true;
 bool never_ownerless = true;
 
@@ -40,8 +42,14 @@ inline decide(pledge) {
 	if
 	:: C.group == SOURCE && OWN != UNKNOWN -> pledge = OWN
 	:: C.group == SOURCE && OWN == UNKNOWN && OTHER == OWNS -> pledge = LACKS
-	:: C.group == SOURCE && OWN == UNKNOWN && OTHER == LACKS -> pledge = (k && !C.recorded[TARGET] -> SENDS : OWNS)
-	:: C.group == SOURCE && OWN == UNKNOWN && OTHER == UNKNOWN -> pledge = (k -> LACKS : OWNS)
+	:: C.group == SOURCE && OWN == UNKNOWN && OTHER == LACKS && !shows_frozen -> pledge = (k && !C.recorded[TARGET] -> SENDS : OWNS)
+	:: C.group == SOURCE && OWN == UNKNOWN && OTHER == UNKNOWN && !shows_frozen -> pledge = (k -> LACKS : OWNS)
+	:: C.group == SOURCE && OWN == UNKNOWN && OTHER == UNKNOWN && shows_frozen -> pledge = (k -> LACKS : SENDS)
+#ifdef LOG_DROPS_PARCEL
+	:: C.group == SOURCE && OWN == UNKNOWN && OTHER == LACKS && shows_frozen -> pledge = (k -> LACKS : SENDS)
+#else
+	:: C.group == SOURCE && OWN == UNKNOWN && OTHER == LACKS && shows_frozen -> pledge = SENDS
+#endif
 	:: C.group == TARGET && OWN != UNKNOWN -> pledge = (k && OTHER >= LACKS -> OWNS : OWN)
 	:: C.group == TARGET && OWN == UNKNOWN -> pledge = (OTHER == LACKS || k && OTHER != OWNS -> OWNS : LACKS)
 	fi;
@@ -62,6 +70,7 @@ inline decide(pledge) {
 
 init {
 	byte c, k, h;
+	if :: shows_frozen = true :: skip fi;
 end:	do
 	:: atomic {
 		k = COMMANDS - 1; select (c : 0 .. k); select (k : 0 .. 1);

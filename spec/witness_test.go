@@ -145,6 +145,7 @@ var witnessMutants = []mutant{
 	{"a fenced target's confirmation counts", check{"ownership", "MOVES=1 DISASTERS=1 REDO OLD_CONFIRMATIONS_COUNT"}, "never_ownerless"},
 	{"a pledge needs no ballot", check{"pledge", "NO_BALLOTS"}, "one_owner"},
 	{"better disks take a pledge back", check{"pledge", "PLEDGE_TAKEN_BACK"}, "one_owner"},
+	{"a source's log outranks a parcel that its target awaits", check{"pledge", "LOG_DROPS_PARCEL"}, "never_ownerless"},
 	{"a pledged source just gives a hash slot up", check{"pledge", "NOT_SENT_AGAIN"}, "never_ownerless"},
 	{"a shrink bars no move", check{"ownership", "DISASTERS=1 NO_BAR"}, "never_ownerless"},
 	{"recover reads one ceiling", check{"ownership", "MOVES=1 DISASTERS=1 ONE_CEILING"}, "fences_rise"},

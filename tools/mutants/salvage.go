@@ -55,6 +55,9 @@ var salvageMutants = []mutant{
 	{"salvage: a file of a later epoch is passed over", "TestAFileFillsAHashSlotWhoseMoveWasLostWithTheRecords", []edit{
 		{salvagePlan, `(c.Saved != "" || c.epochs`, "(c.epochs"},
 	}},
+	{"salvage: a source drops a parcel that its target awaits", "TestATargetThatIsRecoveredBeforeItsSourceGetsTheParcelThatItAwaits", []edit{
+		{"operate/owners/infer.go", "c.keepAwaitedFrozen(known)", ""},
+	}},
 	{"salvage: a plan is not audited", "TestAPlanNamesAGroupsOwnFileThatGoesFurtherThanItsDisks", []edit{
 		{"operate/rescue/plan.go", "p.audit()", ""},
 	}},

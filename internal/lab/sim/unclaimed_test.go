@@ -31,23 +31,12 @@ func recoverTargetThenSource(w *World) *Fleet {
 	return f
 }
 
-func TestOpenBugATargetThatIsRecoveredBeforeItsSourceAwaitsAParcelForEver(t *testing.T) {
-	showsOpenBug(t, "no group serves a hash slot", func(w *World) bool {
+func TestATargetThatIsRecoveredBeforeItsSourceGetsTheParcelThatItAwaits(t *testing.T) {
+	t.Parallel()
+	play(t, scriptSeeds(), func(w *World) {
 		f := recoverTargetThenSource(w)
-		isUnowned := answerOf(f, 0, get("ue")).Refusal != nil && answerOf(f, 1, get("ue")).Refusal != nil
-
-		// The remedy.
-		target := f.Groups[1]
-		move(f, "other")
-		kept := save(target, "other")
-		f.Run(second)
-		f.Destroy(target, target.BackUp())
-		f.Witnesses[0].LoseRecords()
-		f.AwaitNext("records: one is put to use")
-		f.Recover(target)
 		servedBy(f, 1)
 		f.Move(0).Succeed()
-		kept()
-		return isUnowned
+		f.Settle()
 	})
 }

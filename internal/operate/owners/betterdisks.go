@@ -42,6 +42,18 @@ func (c *Census) sendAgainToPledged(known []*keyspace.Ownership) {
 	}
 }
 
+// keepAwaitedFrozen has a group keep each parcel that its surviving record shows, and that a decided target lacks, though its log has dropped that.
+// The target may have been recovered on that record, and so await the parcel. One that has the hash slots only confirms it.
+func (c *Census) keepAwaitedFrozen(known []*keyspace.Ownership) {
+	for _, m := range c.Frozen {
+		o := known[m.Source]
+		if m.Target < len(c.Groups) && c.Groups[m.Target].isCertain() {
+			dropped := keyspace.Select(o.Map.Agreed(c.awaited(&m)), func(hashSlot int) bool { return !o.IsFrozen(hashSlot) })
+			known[m.Source] = sendingAgain(o, dropped)
+		}
+	}
+}
+
 // sendingAgain returns an ownership with parcels for those of some ranges of its map that are other groups'.
 func sendingAgain(o *keyspace.Ownership, ranges []keyspace.Range) *keyspace.Ownership {
 	next := *o

@@ -26,6 +26,7 @@ func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness
 func (c *Census) infer(group int, logs map[int]*witness.Holdings) *witness.Holdings {
 	known := c.withLogs(logs)
 	c.sendAgainToPledged(known)
+	c.keepAwaitedFrozen(known)
 	latest := c.yieldToRecords(c.latest(known))
 	latest = latest.After(append(c.returns(latest, known), c.inheritance(group, latest, known)))
 	o := &keyspace.Ownership{Group: group, Map: latest, Bar: c.Bar}
