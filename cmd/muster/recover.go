@@ -89,6 +89,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) || len(plan.Forks()) > 0 || plan.GivesUpCopies() && !c.GiveUpCopies {
+		recovery.Salvages(files).PrintUnproved(printer(), client.Config)
 		return c.propose(client, plan)
 	}
 	if err := recovery.Recover(bounded, client, plan, files...); err != nil {

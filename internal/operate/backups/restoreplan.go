@@ -3,14 +3,12 @@ package backups
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/recovery"
@@ -64,20 +62,11 @@ func PlanRestore(ctx context.Context, c *admin.Client, b *backup.Backup, patienc
 	if err != nil {
 		return nil, err
 	}
-	p := &RestorePlan{plan, split, b.SignedByOneOf(operatorsOf(c.Config)), patience}
+	p := &RestorePlan{plan, split, recovery.IsProved(c.Config, b), patience}
 	if err := admin.ForEach(p.Fleet, func(g *admin.Group) error { return p.checkRoom(ctx, c, g) }); err != nil {
 		return nil, err
 	}
 	return p, p.checkDisks()
-}
-
-// operatorsOf returns the keys that a folder knows for its fleet's. The operator's pod may have only its own.
-func operatorsOf(f *fleet.Config) []ed25519.PublicKey {
-	keys, _ := f.Operators()
-	if own, err := f.OperatorKey(); err == nil {
-		keys = append(keys, own.Public().(ed25519.PublicKey))
-	}
-	return keys
 }
 
 // gather looks at the fleet, and returns the map by which a restore would fill it.

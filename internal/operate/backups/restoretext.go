@@ -26,11 +26,7 @@ func PrintBackup(p admin.Printer, b *backup.Backup) {
 	p.Printf("The backup in %s has %s of %s, in %.1f MiB.\n", b.Dir, admin.Count(sessions, "session"), b.Fleet, float64(bytes)/(1<<20))
 	p.Printf("  It was cut from %s at %s UTC, within %.1f s. %s\n",
 		admin.Count(len(b.Parts), "group"), first.UTC().Format(time.DateTime), last.Sub(first).Seconds(), describeEncryption(b))
-	if der, err := x509.MarshalPKIXPublicKey(b.Signer); err == nil && b.Signer != nil { // as operators.pem has it
-		p.Printf("  It is signed by %s.\n", base64.StdEncoding.EncodeToString(der))
-	} else {
-		p.Printf("  It is not signed.\n")
-	}
+	printSigner(p, b)
 	var closed []admin.Problem
 	for _, part := range b.Parts {
 		if part.AwaitsRepair {
@@ -42,6 +38,14 @@ func PrintBackup(p admin.Printer, b *backup.Backup) {
 		p.Printf("  %s (%s): a restore takes an alias from a session there if any other group's session carries it. "+
 			"Between two sessions there it asks you, so prefer a backup from after `muster recover --aliases`.\n",
 			p.Alarm("Aliases awaited their repair"), admin.GroupsOf(closed))
+	}
+}
+
+func printSigner(p admin.Printer, b *backup.Backup) {
+	if der, err := x509.MarshalPKIXPublicKey(b.Signer); err == nil && b.Signer != nil { // as operators.pem has it
+		p.Printf("  It is signed by %s.\n", base64.StdEncoding.EncodeToString(der))
+	} else {
+		p.Printf("  It is not signed.\n")
 	}
 }
 

@@ -217,5 +217,6 @@ func PrintSalvage(p admin.Printer, b *backup.Backup) {
 	for _, part := range b.Parts {
 		p.Printf("  Group %d, to entry %d of term %d, with %s.\n", part.Group, part.Last.Index, part.Last.Term, admin.Count(part.Sessions, "session"))
 	}
-	p.Printf("  %s\n", describeEncryption(b))
+	p.Printf("  Its checksum is %s. %s\n", b.ID, describeEncryption(b))
+	printSigner(p, b)
 }

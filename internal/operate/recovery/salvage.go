@@ -2,12 +2,14 @@ package recovery
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 	"io"
 	"slices"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
@@ -20,14 +22,33 @@ import (
 // Salvages are files that `muster salvage` has written.
 type Salvages []*backup.Backup
 
+// IsProved reports whether one of a fleet's operators has signed a backup or a salvage. The operator's pod may know only its own key.
+func IsProved(f *fleet.Config, b *backup.Backup) bool {
+	keys, _ := f.Operators()
+	if own, err := f.OperatorKey(); err == nil {
+		keys = append(keys, own.Public().(ed25519.PublicKey))
+	}
+	return b.SignedByOneOf(keys)
+}
+
+// PrintUnproved names those that anyone who could write to their folders may have changed.
+func (files Salvages) PrintUnproved(p admin.Printer, f *fleet.Config) {
+	for _, b := range files {
+		if !IsProved(f, b) {
+			p.Printf("%s no present operator of this fleet has signed the salvage in %s, as none signs one that is read with --data. "+
+				"Unless `muster salvage` gave it the checksum %s, someone has replaced it.\n", p.Alarm("Unproved:"), b.Dir, b.ID)
+		}
+	}
+}
+
 // copies verifies them, and returns what they have.
-func (files Salvages) copies(ctx context.Context, fleet string) (copies []rescue.Copy, _ error) {
+func (files Salvages) copies(ctx context.Context, name string) (copies []rescue.Copy, _ error) {
 	for _, b := range files {
 		switch {
 		case !b.IsSalvage():
 			return nil, fmt.Errorf("%s has a backup, and --salvaged takes what `muster salvage` writes: see `muster restore`", b.Dir)
-		case b.Fleet != fleet:
-			return nil, fmt.Errorf("the salvage in %s is of fleet %s, and this is %s", b.Dir, b.Fleet, fleet)
+		case b.Fleet != name:
+			return nil, fmt.Errorf("the salvage in %s is of fleet %s, and this is %s", b.Dir, b.Fleet, name)
 		}
 		tallies, err := b.Tally(ctx)
 		if err != nil {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/store/bounded"
@@ -184,6 +186,20 @@ func (m *Manifest) check() error {
 		return errors.New("its groups do not cover every hash slot exactly once")
 	}
 	return nil
+}
+
+// quoteNames quotes those that are not one plain word. Whoever can write a manifest could otherwise put lines and terminal codes into a plan.
+func (m *Manifest) quoteNames() {
+	quote := func(name string) string {
+		if strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r > '~' }) {
+			return strconv.QuoteToASCII(name)
+		}
+		return name
+	}
+	m.Fleet = quote(m.Fleet)
+	for i, recipient := range m.Recipients {
+		m.Recipients[i] = quote(recipient)
+	}
 }
 
 // holds reports whether a hash slot belongs in this part.

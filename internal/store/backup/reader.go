@@ -85,6 +85,7 @@ func open(dir string, from source) (*Backup, error) {
 	if err := cmp.Or(b.check(), b.checkSignature(text)); err != nil {
 		return nil, b.damaged(manifestFile, err)
 	}
+	b.quoteNames()
 	if b.Level() > session.NewestLevel {
 		return nil, fmt.Errorf("the backup in %s has feature level %d, and this version has %d: use a newer muster", dir, b.Level(), session.NewestLevel)
 	}
