@@ -70,7 +70,7 @@ inline decide(pledge) {
 
 init {
 	byte c, k, h;
-	if :: shows_frozen = true :: skip fi;
+	if :: skip :: shows_frozen = true fi;
 end:	do
 	:: atomic {
 		k = COMMANDS - 1; select (c : 0 .. k); select (k : 0 .. 1);
