@@ -39,7 +39,7 @@ var moveMutants = []mutant{
 		{"store/session/parcel.go", "replies: s.replies.clone(), ", ""},
 	}},
 	{"a moved reply keeps the source's deadline", "TestAResentIDGetsItsFirstReplyAfterAMove", []edit{
-		{"store/session/parcel.go", "r.until = s.replyDeadline()", ""},
+		{"store/session/parcel.go", "r.until = until", "_ = until"},
 	}},
 	{"the counter left behind", "TestVersionsAndFencesKeepGrowingAcrossAMove", []edit{
 		{"store/session/parcel.go", "s.RaiseCounter(it.number)", ""},
