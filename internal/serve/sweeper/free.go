@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/internal/store/session"
 )
 
 type reservation struct{ alias, key, token []byte }
@@ -45,7 +47,9 @@ func (s *sweeper) lookUp(ctx context.Context, part []reservation) (old []reserva
 	found, err := s.kept[s.Group].askEach(ctx, part, func(p *pipeline, r reservation) { p.add("ALIAS.GET", r.alias) })
 	old = part[:0]
 	for i, answer := range found {
-		if key, token, ok := answer.pair(); ok && s.ages.old(string(token)) {
+		// A writer takes another value if its own is revoked, but reserves an ordinary alias again.
+		isSpared := session.IsPooled(part[i].alias) && s.ages.hasJustArrived(part[i].alias, s.Group)
+		if key, token, ok := answer.pair(); ok && s.ages.old(string(token)) && !isSpared {
 			old = append(old, reservation{part[i].alias, key, token})
 		}
 	}

@@ -35,6 +35,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -82,7 +83,8 @@ type sweeper struct {
 }
 
 func newSweeper(cfg Config) *sweeper {
-	return &sweeper{Config: cfg, kept: map[int]*link{}, asking: semaphore.NewWeighted(maxConnections)}
+	owners := func() keyspace.Map { return cfg.Routes().Keyspace }
+	return &sweeper{Config: cfg, ages: ages{owners: owners}, kept: map[int]*link{}, asking: semaphore.NewWeighted(maxConnections)}
 }
 
 // Run sweeps whenever this voter leads a group that has unused reservations, until the context ends.
