@@ -52,7 +52,7 @@ var failoverMutants = []mutant{
 		{"protocol/voter/claimant.go", "found.SetAllAside || superseded", "superseded"},
 	}},
 	{"a founder drops the founding when it stops leading", "TestAFounderThatStopsLeadingStillSendsTheFounding", []edit{
-		{"protocol/voter/transfer.go", "{ ts.end((*transfer).isLeaders) }", "{ ts.end(func(*transfer) bool { return true }) }"},
+		{"protocol/voter/transfer.go", "ts.end((*transfer).isLeaders)", "ts.end(func(*transfer) bool { return true })"},
 	}},
 	{"a founding keeps its founder from handing over", "TestAFounderThatStopsLeadingStillSendsTheFounding", []edit{
 		{"protocol/voter/transfer.go", "return !t.founding", "return true"},

@@ -36,7 +36,7 @@ var levelMutants = []mutant{
 		{"protocol/voter/contest.go", "c.Level < l.usedLevel()", "c.Level < l.usedLevel()-1"},
 	}},
 	{"floor: a roll call raises a group to the newest level", "TestAnUpgradeCanBeRolledBackThroughHandoffsAndRollCalls", []edit{
-		{"protocol/voter/level.go", "\t\treturn least\n", "return voters[0].Level\n"},
+		{"protocol/voter/level.go", "\t\treturn session.FloorLevel\n", "return voters[0].Level\n"},
 	}},
 	{"floor: an absent slot counts as an old build", "TestARecoverWithoutTwoSlotsStillRefusesALostID", []edit{
 		{"protocol/voter/level.go", "!voter.IsAbsent() && voter.Level < level", "voter.Level < level"},
