@@ -8,7 +8,10 @@ var laggardMutants = []mutant{
 		{"protocol/voter/logwriter.go", "{ return ack.GetType() == pb.MsgAppResp }", "{ return false }"},
 	}},
 	{"laggards: a sound voter is retired for one that is behind", "TestASoundVoterIsNotRetiredForALearnerThatIsFarBehind", []edit{
-		{"protocol/voter/handoff.go", "case !keepsPace &&", "case false && !keepsPace &&"},
+		{"protocol/voter/handoff.go", "(keepsPace || !incumbentKeepsUp)", "(keepsPace || true)"},
+	}},
+	{"laggards: a far voter is retired with the only copy of a base", "TestAFarVoterIsRetiredOnlyOnceTheWestHasEveryBaseWithoutIt", []edit{
+		{"protocol/voter/handoff.go", "l.storedFar() < l.far.stored", "false"},
 	}},
 	{"laggards: a postponed snapshot begins again at once", "TestALeaderThatIsShortOfMemoryLetsVotersThatAreBehindTakeTurns", []edit{
 		{"protocol/voter/transfer.go", " && !ts.needThisLeader()", ""},

@@ -105,3 +105,30 @@ func TestALeaderThatIsShortOfMemoryLetsVotersThatAreBehindTakeTurns(t *testing.T
 		w.Require("it has had its turn", sent() == before+1)
 	})
 }
+
+func TestAFarVoterIsRetiredOnlyOnceTheWestHasEveryBaseWithoutIt(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, west := inTwoSites(w, 5*ms)
+		old, next := west[0], west[0].Twin(w.NewDirectory())
+		next.Dir.Slow(Slowness{Sync: 50 * ms})
+		w.Await("it is held off", next.isHeldOff)
+		west[1].Pause()
+		var base, stored uint64
+		w.CatchQueries(func(e Exchange) bool {
+			base = max(base, e.Base.Index)
+			return false
+		})
+		w.Catch(func(p Packet) bool {
+			if r, ok := p.Body.(*message.Raft); ok && p.From == next && r.Message.GetType() == pb.MsgAppResp && !r.Message.GetReject() {
+				stored = max(stored, r.Message.GetIndex())
+			}
+			return false
+		})
+		w.Replace(next)
+		w.Await("the old one is retired", func() bool { return !old.Seated() })
+		w.Require("its successor has all that the records rely on", stored >= base)
+		seated(w, next)
+		west[1].Resume()
+		old.Kill()
+	})
+}

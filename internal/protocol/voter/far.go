@@ -70,14 +70,22 @@ func (l *leader) reviewFarSite() {
 	if l.cfg.IsFar == nil && !l.hasFarSite() {
 		return
 	}
-	var stored uint64
 	l.farVoters = l.farSlots()
-	for slot, isFar := range l.farVoters {
-		if isFar {
-			stored = max(stored, l.match(l.Roster.VoterOf(slot)))
+	l.hearOfFarSite(l.term, l.storedFar(), l.cfg.IsFar != nil && l.notes.needed())
+}
+
+// storedFar returns the most that any far member has stored which is to stay. A learner counts in place of a voter that is leaving.
+func (l *leader) storedFar() (stored uint64) {
+	for slot, seat := range l.Roster.Seats.All() {
+		stays := seat.Voter
+		if h := &l.handoffs[slot]; h.leaving && seat.Learner.Exists() && h.generation == seat.Learner.Generation {
+			stays = seat.Learner
+		}
+		if l.cfg.IsFar != nil && !stays.IsAbsent() && l.cfg.IsFar(stays.Process) {
+			stored = max(stored, l.match(l.Roster.Incarnation(stays)))
 		}
 	}
-	l.hearOfFarSite(l.term, stored, l.cfg.IsFar != nil && l.notes.needed())
+	return stored
 }
 
 // findBase sets the base of this turn's notes, and reports false if there is none yet.

@@ -26,6 +26,8 @@ type handoff struct {
 	target uint64
 	stored uint64
 	heirs  []heir
+	// leaving is set while only the second site keeps the incumbent, or its retirement may be in the log. No new base then rests on it.
+	leaving bool
 }
 
 // An heir is a claimant that has the learner's seal. It is a copy if the learner has outlived its start, and otherwise a restart.
@@ -68,6 +70,9 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	dispensable := l.Roster.Shape().Commits(len(slices.DeleteFunc(healthy, inThisSlot)))
 	timer := l.timeLearner(seat, h, incumbentHealthy && !dispensable)
 	keepsPace := timer.KeepsPace(l.match(learner), l.Applied.Index) || l.keepsUp(learner)
+	incumbentKeepsUp := slices.ContainsFunc(l.Healthy(false), inThisSlot)
+	isReady := dispensable && l.match(learner) >= h.target && (keepsPace || !incumbentKeepsUp)
+	h.leaving = isReady || h.leaving && l.changing
 
 	retire := func() {
 		if !l.Roster.Vacant() {
@@ -78,8 +83,8 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	switch c := l.contact(learner); {
 	case c.resigned || c.displaced && c.disconnected || timer.RanOut():
 		l.propose(roster.Abandon, seat.Learner, seat.Basis)
-	case !dispensable || l.match(learner) < h.target:
-	case !keepsPace && slices.ContainsFunc(l.Healthy(false), inThisSlot):
+	case !isReady:
+	case incumbentKeepsUp && l.storedFar() < l.far.stored: // or only its retired disk would fit the records
 	case inThisSlot(l.me):
 		timer.Succeed(func() { l.succession.StepAside("it is to be retired") }, retire)
 	default:
