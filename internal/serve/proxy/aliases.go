@@ -34,6 +34,7 @@ type reserving struct {
 	// routes are the aliases and the lookups' values, which say where each is reserved.
 	routes, aliases [][]byte
 	id              []byte
+	named           []string // all its aliases, with tokens or without
 	// hasTokens means that some alias or lookup comes with its own token. With oneHashSlot, all routes have the key's.
 	hasTokens, oneHashSlot bool
 }
@@ -90,6 +91,9 @@ func (v *reserving) add(cmd *command, words [][]byte) (understood bool) {
 		count, known := optionWords[name]
 		if !known || count >= len(rest) {
 			return false
+		}
+		if name == "ALIAS" {
+			v.named = append(v.named, string(rest[1]))
 		}
 		switch args := rest[1 : 1+count]; {
 		case name == "ID" && (v.id != nil || len(args[0]) == 0):

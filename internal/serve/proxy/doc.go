@@ -19,5 +19,6 @@
 // lone.go is the short way for a command that is all its connection has, and gets.go for a pipeline of GETs.
 // split.go has the commands on several hash slots, and snapshot.go reads those at one instant.
 // aliases.go, owners.go, pools.go and consumers.go have the commands whose steps the Go client takes.
+// losses.go keeps their replies from resting on a lost session.
 // reads.go and pipeline.go say how long a read waits.
 package proxy

@@ -94,6 +94,11 @@ func (c *conn) lookupKeys(args [][]byte) []byte {
 	} else if err != nil {
 		return c.failedListing(err)
 	}
+	// The list says that no other session has the value. One that had it may have been lost, in any group.
+	ctx := c.stretch.ctx
+	if _, err := c.sendRead(ctx, func() ([]byte, error) { return nil, c.server.cfg.Fleet.LossOfLookup(ctx, string(value)) }); err != nil {
+		return c.conclude(asReply(nil, err))
+	}
 	return c.conclude(array(withoutPrefix(elements(reply), c.prefix())...), nil)
 }
 

@@ -89,7 +89,7 @@ func (cmd *command) appendOwn(buf []byte, copies [][]byte, prefix string, words 
 }
 
 func (c *conn) send(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
-	return c.sendBy(ctx, cmd, func(ctx context.Context) ([]byte, error) { return c.server.call(ctx, cmd, words) })
+	return c.sendBy(ctx, cmd, words, func(ctx context.Context) ([]byte, error) { return c.server.call(ctx, cmd, words) })
 }
 
 func (s *Server) call(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
@@ -100,7 +100,7 @@ func (s *Server) call(ctx context.Context, cmd *command, words [][]byte) ([]byte
 }
 
 // sendBy makes as many calls as a command needs.
-func (c *conn) sendBy(ctx context.Context, cmd *command, call func(context.Context) ([]byte, error)) ([]byte, error) {
+func (c *conn) sendBy(ctx context.Context, cmd *command, words [][]byte, call func(context.Context) ([]byte, error)) ([]byte, error) {
 	if !cmd.writes() {
 		return c.sendRead(ctx, func() ([]byte, error) { return call(ctx) })
 	}
@@ -108,7 +108,7 @@ func (c *conn) sendBy(ctx context.Context, cmd *command, call func(context.Conte
 	if resp.IsNotKept(reply) {
 		return nil, errReplyLost
 	}
-	return reply, err
+	return c.server.unlessLost(ctx, cmd, words, reply, err)
 }
 
 // sendWrite makes a write anew for as long as an overload has kept it from being applied. The Go client holds one back

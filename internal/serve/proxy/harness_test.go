@@ -33,6 +33,8 @@ type stage struct {
 	shutDown context.CancelFunc
 	served   chan error
 	losses   atomic.Uint64
+	// silent means that some group has not been heard lately, so a search for losses is a call.
+	silent bool
 	// linked makes the fleet two groups that take links. linksOf has the text of each link's write.
 	linked  bool
 	linksOf sync.Map
@@ -165,6 +167,19 @@ func (s *stage) WithdrawnBy(ctx context.Context, signal <-chan struct{}) context
 }
 
 func (s *stage) Losses() uint64 { return s.losses.Load() }
+
+func (s *stage) MayHaveLost() bool { return s.silent }
+
+func (s *stage) LossOfAliases(ctx context.Context, _ string, aliases ...string) (err error) {
+	if s.silent && len(aliases) > 0 {
+		_, err = s.take(ctx, "loss of "+strings.Join(aliases, " "))
+	}
+	return err
+}
+
+func (s *stage) LossOfLookup(ctx context.Context, value string) error {
+	return s.LossOfAliases(ctx, "", value)
+}
 
 // GroupOf gives each hash slot a group of its own, or each half of them if the stage is linked.
 func (s *stage) GroupOf(hashSlot int) (int, bool) {

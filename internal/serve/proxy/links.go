@@ -71,7 +71,7 @@ func (c *conn) sendLinked(r *request, before *job) (settled bool) {
 	if resp.IsNotKept(reply) {
 		reply, err = nil, errReplyLost
 	}
-	c.answer(r, l.conclude(reply, err))
+	c.answer(r, l.conclude(c.server.unlessLost(ctx, r.command, l.words, reply, err)))
 	return true
 }
 

@@ -111,7 +111,7 @@ func (l *lone) deliver() {
 	c := l.conn
 	c.solo.mu.Lock()
 	defer c.solo.mu.Unlock()
-	if c.solo.lone == l && (l.err != nil || resp.IsNotKept(l.reply)) {
+	if c.solo.lone == l && (l.err != nil || resp.IsNotKept(l.reply) || l.command.mayTakeAlias(l.words) && c.server.cfg.Fleet.MayHaveLost()) {
 		c.makeJob()
 	}
 	if l.answered != nil {
@@ -178,7 +178,7 @@ func (l *lone) goOn(ctx context.Context) ([]byte, error) {
 	defer l.call.Stop() // a read may be given up unseen
 	defer context.AfterFunc(ctx, l.call.Stop)()
 	first := true
-	return l.conn.sendBy(ctx, l.command, func(ctx context.Context) ([]byte, error) {
+	return l.conn.sendBy(ctx, l.command, l.words, func(ctx context.Context) ([]byte, error) {
 		if !first {
 			return l.conn.server.call(ctx, l.command, l.words)
 		}

@@ -41,6 +41,8 @@ func (c *conn) takeReady(args [][]byte) func(context.Context) ([]byte, error) {
 			return inProtocol(c.resp3, c.server.commands["POOL.TAKE"], nullArray), nil
 		} else if err != nil {
 			return nil, err
+		} else if err := c.server.lossOfAliases(ctx, t.Key, t.Alias); err != nil {
+			return nil, err
 		}
 		return array(bulk(t.Value), bulk(t.Alias), bulk(t.Token()), bulk(t.Key[ofDatabase:])), nil
 	}

@@ -139,6 +139,9 @@ func (t *transaction) send(ctx context.Context, c *conn, resp3 bool) (reply []by
 		return nil, errReplyLost
 	}
 	for i := range replies {
+		if _, err := c.server.unlessLost(ctx, t.commands[i], t.words[i], replies[i], nil); err != nil {
+			return nil, err
+		}
 		replies[i] = inProtocol(resp3, t.commands[i], replies[i])
 	}
 	return array(replies...), nil
