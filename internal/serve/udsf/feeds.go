@@ -2,6 +2,7 @@ package udsf
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -55,7 +56,12 @@ func (f feed) follow(ctx context.Context) {
 			}
 			return f.outbox.Send(ctx, notices)
 		},
-		Missed: func(_ context.Context, group int, count int64) error {
+		Missed: func(ctx context.Context, group int, count int64) error {
+			if f.name != f.dueFeed().name {
+				if err := f.editSettings(ctx, func(v *settings) { v.Gap = rand.Text() }); err != nil {
+					return err
+				}
+			}
 			f.reportLoss(outbox.Loss{Reason: missed, Count: count, About: fmt.Sprint("events of group ", group)})
 			return nil
 		},

@@ -1,11 +1,12 @@
 package udsf
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/outbox"
@@ -105,27 +106,75 @@ func (s *storage) noticesOfChanges(ctx context.Context, events []event) (notices
 	return notices, nil
 }
 
-// subscribersTo returns, by key, the subscriptions that may want some of the events.
+// subscribersTo returns, by key, the subscriptions that may want some of the events. It makes one lookup for each record, since
+// a search for several would ask every group, and for a user with prefixes it would look at every session there.
+//
+// A subscription may pass between naming a record and naming none. Those that name none are read before and after the others,
+// which finds one that passes once. The settings are written between any two passes, so then all is read again.
 func (s *storage) subscribersTo(ctx context.Context, events []event) (map[string]subscription, error) {
-	lookups := map[string]client.Condition{everyRecord: client.ByLookupOnly(s.prefix+watchesTag, everyRecord)}
-	for _, e := range events {
-		lookups[e.Key] = client.ByLookupOnly(s.prefix+watchesTag, e.Key)
+	keys := make([]string, len(events))
+	for i, e := range events {
+		keys[i] = e.Key
 	}
-	subscribers := map[string]subscription{}
-	for some := range slices.Chunk(slices.Collect(maps.Values(lookups)), maxOperators) {
-		found, err := s.sessions.Find(ctx, client.Filter{Prefix: s.prefix + subscriptions.path, Where: client.Or(some...)}, 0)
-		if err != nil {
-			return nil, err
-		}
-		for _, session := range found {
-			if it, err := subscriptions.decode(session); err == nil {
-				subscribers[it.Key] = it.subscription()
-			} else {
-				s.reportUnreadable(err)
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	before, err := s.settings(ctx)
+	for err == nil {
+		found := map[string]client.Session[[]byte]{}
+		for _, values := range [...][]string{{everyRecord}, keys, {everyRecord}} {
+			if err := s.lookUpSubscriptions(ctx, values, found); err != nil {
+				return nil, err
 			}
 		}
+		version := before.Version
+		before, err = s.settings(ctx)
+		if err == nil && before.Version == version {
+			return s.decodeSubscriptions(found, before.Value.Gap), nil
+		}
 	}
-	return subscribers, nil
+	return nil, err
+}
+
+// lookUpSubscriptions adds those that have some lookups, in the latest version that it has seen of each.
+func (s *storage) lookUpSubscriptions(ctx context.Context, values []string, found map[string]client.Session[[]byte]) error {
+	var mu sync.Mutex
+	return cmp.Or(forEach(values, func(value string) error {
+		some, err := outbox.Call(ctx, func() ([]client.Session[[]byte], error) {
+			return s.sessions.Find(ctx, client.Filter{Prefix: s.prefix + subscriptions.path, Where: client.ByLookupOnly(s.prefix+watchesTag, value)}, 0)
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		for _, session := range some {
+			if session.Version > found[session.Key].Version {
+				found[session.Key] = session
+			}
+		}
+		return err
+	})...)
+}
+
+func (s *storage) decodeSubscriptions(found map[string]client.Session[[]byte], gap string) map[string]subscription {
+	subscribers := map[string]subscription{}
+	for key, session := range found {
+		if it, err := subscriptions.decode(session); err == nil {
+			subscribers[key] = it.subscription().after(gap)
+		} else {
+			s.reportUnreadable(err)
+		}
+	}
+	return subscribers
+}
+
+// after returns the subscription as it stands since the feed's last gap. If it is older, that may have been a loss, which took the
+// versions that it holds: the deletion of a record would then have an older one. But the events from before it are gone anyway.
+func (sub subscription) after(gap string) subscription {
+	if sub.gap != gap {
+		for key := range sub.since {
+			sub.since[key] = always
+		}
+		sub.gap = gap
+	}
+	return sub
 }
 
 func (sub subscription) wants(e event) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -66,10 +67,41 @@ func putSchema(q *request) error {
 		err := q.check("schema", old.view())
 		if err == nil && old != nil && s.addsUniqueKeyTo(old.schema()) { // its users would have no aliases for that
 			err = q.checkSchemaUnused(old)
+		} else if err == nil && old == nil && s.addsUniqueKeyTo(new(schema)) {
+			err = q.checkSurvivors(&s)
 		}
 		return change{Record: record.New(q.stamp, q.body)}, err
 	})
 	return q.answer(o, err, (*item).view)
+}
+
+// checkSurvivors is for a new schema. Items may have outlived an earlier one with its ID, and must hold the aliases that this one calls for.
+func (q *request) checkSurvivors(s *schema) error {
+	for user, err := range q.Fleet.List(q.ctx, client.Filter{Prefix: q.prefix, Where: client.Equal(schemaTag, s.ID)}) {
+		if err != nil {
+			return err
+		}
+		k := records
+		if strings.HasPrefix(user.Key, q.prefix+timers.path) {
+			k = timers
+		}
+		for _, tag := range s.Tags {
+			stored, _ := q.tagName(k, tag.Name)
+			for _, value := range user.TagValues(stored) {
+				held := slices.Contains(user.TagValues(schemaTag), hasUniqueKeys) && slices.Contains(user.Aliases, q.uniqueAlias(k, s.ID, tag.Name, value))
+				if tag.KeyType == uniqueKey && !held {
+					return sbi.Problemf(http.StatusForbidden, "SCHEMA_IN_USE",
+						"the %s %q has this schema, and its tag %q has not been kept unique: delete it, or store it with no schema", k.noun, idOf(user.Key), tag.Name)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// uniqueAlias is the one by which an item holds a value of a UNIQUE_KEY.
+func (s *storage) uniqueAlias(k kind, schemaID, tag, value string) string {
+	return fmt.Sprintf("%s%s%.16x", s.prefix, uniquePath, sha256.Sum256(fmt.Appendf(nil, "%s %q %q %q", k.noun, schemaID, tag, value)))
 }
 
 func deleteSchema(q *request) error {
@@ -90,14 +122,21 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 	} else if err := record.CheckName("a schemaId", id); err != nil {
 		return c, err
 	}
-	s, err := q.schemaFor(k, id)
+	s, survivor, err := q.schemaFor(k, id)
 	if err != nil {
 		return c, err
 	}
 	c.options = append(c.options, client.AddTag(schemaTag, id))
 	c.schema = s
-	if s == nil {
-		return c, nil
+	if s == nil { // it keeps the values that it holds, for when the schema is stored again
+		for name, values := range tags {
+			for _, value := range values {
+				if alias := q.uniqueAlias(k, id, name, value); slices.Contains(survivor.Aliases, alias) {
+					c.aliases = append(c.aliases, alias)
+				}
+			}
+		}
+		s = new(schema)
 	}
 	for _, tag := range s.Tags {
 		if tag.Required && tags[tag.Name] == nil {
@@ -105,8 +144,7 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 		}
 		for _, value := range tags[tag.Name] {
 			if tag.KeyType == uniqueKey {
-				name := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %q", k.noun, id, tag.Name, value))
-				c.aliases = append(c.aliases, fmt.Sprintf("%s%s%.16x", q.prefix, uniquePath, name))
+				c.aliases = append(c.aliases, q.uniqueAlias(k, id, tag.Name, value))
 			}
 		}
 	}
@@ -119,19 +157,19 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 }
 
 // schemaFor reads the schema that the item in the request's path is to have. An item may have outlived
-// its schema, as after the loss of one group. It may keep the ID, which then binds it to nothing.
-func (q *request) schemaFor(k kind, id string) (*schema, error) {
+// its schema, as after the loss of one group. It may keep the ID, and is then returned in the schema's place.
+func (q *request) schemaFor(k kind, id string) (_ *schema, survivor *item, _ error) {
 	stored, err := q.load(q.ctx, schemas, id)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	} else if stored != nil {
-		return stored.schema(), nil
+		return stored.schema(), nil, nil
 	}
 	user, err := q.load(q.ctx, k, q.id)
 	if err == nil && (user == nil || !slices.Contains(user.TagValues(schemaTag), id)) {
 		err = notFound(schemas.noun)
 	}
-	return nil, err
+	return nil, user, err
 }
 
 const (

@@ -32,6 +32,8 @@ type settings struct {
 	Retired string    `json:"retired"`
 	// Opening means that some groups may have the consumer, though the state is closed. It is opened in all before it is retired.
 	Opening bool `json:"opening,omitempty"`
+	// Gap is drawn anew whenever that feed has missed events. See subscription.after.
+	Gap string `json:"gap,omitempty"`
 }
 
 // settings reads them. If there are none, as at first or after a loss, it makes them.
@@ -51,7 +53,7 @@ func (s *storage) makeSettings(ctx context.Context) error {
 	copies, err := s.shared.Find(ctx, client.Filter{Prefix: s.prefix + copiesPath}, 1)
 	if len(copies) > 0 {
 		former, needed := copies[0].Value, false
-		fresh.Lookups, fresh.Lanes, fresh.Retired = former.Lookups, former.Lanes, former.Feed
+		fresh.Lookups, fresh.Lanes, fresh.Retired, fresh.Gap = former.Lookups, former.Lanes, former.Feed, rand.Text()
 		needed, err = s.hasSubscriptions(ctx)
 		if needed { // the healthy groups have kept their events
 			fresh.State, fresh.Feed, fresh.Retired = open, former.Feed, ""
@@ -90,6 +92,20 @@ func (s *storage) save(ctx context.Context, stored *client.Session[settings]) (e
 	default:
 	}
 	return err
+}
+
+// editSettings writes them, even if the edit changes nothing.
+func (s *storage) editSettings(ctx context.Context, edit func(*settings)) error {
+	for {
+		stored, err := s.settings(ctx)
+		if err == nil {
+			edit(&stored.Value)
+			err = s.save(ctx, &stored)
+		}
+		if !failedCondition(err) {
+			return err
+		}
+	}
 }
 
 // copySettings brings all copies up to date, and gives each group one. It reads the settings after the copies, so it never takes one back.

@@ -29,6 +29,8 @@ const (
 	always = -1
 	// nonceBlock tells a subscription from others that have had its ID. One that an earlier release stored has noNonce.
 	nonceBlock, noNonce = "nonce", "none"
+	// gapBlock has the settings' Gap as of those versions.
+	gapBlock = "gap"
 )
 
 type subscription struct {
@@ -43,8 +45,8 @@ type subscription struct {
 	} `json:"subFilter,omitzero"`
 	Features string `json:"supportedFeatures,omitempty"`
 
-	since map[string]int64
-	nonce string
+	since      map[string]int64
+	nonce, gap string
 }
 
 type clientID struct {
@@ -65,6 +67,9 @@ func (it *item) subscription() (s subscription) {
 	_ = sbi.Unmarshal(it.Meta.Data, &s)
 	if block := it.Block(sinceBlock); block != nil {
 		_ = sbi.Unmarshal(block.Data, &s.since)
+	}
+	if block := it.Block(gapBlock); block != nil {
+		s.gap = string(block.Data)
 	}
 	s.nonce = noNonce
 	if block := it.Block(nonceBlock); block != nil {
@@ -144,25 +149,32 @@ func (q *request) subscriptionChange(old *item, text []byte) (c change, _ error)
 	if err != nil {
 		return c, err
 	}
+	stored, err := q.settings(q.ctx)
+	if err != nil {
+		return c, notWritten(err)
+	}
 	var former *subscription
-	s.nonce = rand.Text()
+	s.nonce, s.gap = rand.Text(), stored.Value.Gap
 	if old != nil {
-		former = new(old.subscription())
+		former = new(old.subscription().after(s.gap))
 		s.nonce = former.nonce
 	}
 	s.since, err = q.monitored(s.Filter.URIs, former)
 	if err != nil {
 		return c, err
 	}
-	if err := q.openChanges(q.ctx, true); errors.Is(err, client.ErrUnknown) { // the doubt is not about the caller's write
-		return c, sbi.Problemf(http.StatusServiceUnavailable, "", "nothing was changed, since a first subscription needs every group: %v", err)
-	} else if err != nil {
-		return c, err
+	err = q.openChanges(q.ctx, true)
+	if err == nil {
+		err = q.awaitPending(former, s)
 	}
-	if err := q.awaitPending(former, s); err != nil {
-		return c, err
+	if err == nil && former != nil && (len(former.since) == 0) != (len(s.since) == 0) { // see subscribersTo
+		err = q.editSettings(q.ctx, func(*settings) {})
 	}
-	c.Record = record.New(q.stamp, binfmt.JSON(s), record.JSONPart(sinceBlock, binfmt.JSON(s.since)), record.Part{ID: nonceBlock, Data: []byte(s.nonce)})
+	if err != nil {
+		return c, notWritten(err)
+	}
+	c.Record = record.New(q.stamp, binfmt.JSON(s), record.JSONPart(sinceBlock, binfmt.JSON(s.since)),
+		record.Part{ID: nonceBlock, Data: []byte(s.nonce)}, record.Part{ID: gapBlock, Data: []byte(s.gap)})
 	for key := range s.since {
 		c.options = append(c.options, client.LookupTag(q.prefix+watchesTag, key))
 	}
@@ -178,6 +190,14 @@ func (q *request) subscriptionChange(old *item, text []byte) (c change, _ error)
 	}
 	c.options = append(c.options, warning)
 	return c, nil
+}
+
+// notWritten is for the error of a step before a subscription's write. Its doubt is not about the caller's write.
+func notWritten(err error) error {
+	if errors.Is(err, client.ErrUnknown) {
+		return sbi.Problemf(http.StatusServiceUnavailable, "", "nothing was changed, since this subscription needs every group: %v", err)
+	}
+	return err
 }
 
 // activate follows the write of a subscription, in case the feed was closed just before it.

@@ -104,8 +104,8 @@ type Outbox struct {
 // Requests share their client, which takes some thousands for an overload.
 var calls = make(chan struct{}, 512)
 
-// call makes a call to the fleet when there is room. It waits out an overload, since a failure would begin the whole page again.
-func call[T any](ctx context.Context, f func() (T, error)) (none T, _ error) {
+// Call makes a call to the fleet when there is room. It waits out an overload, since a failure would begin the whole page again.
+func Call[T any](ctx context.Context, f func() (T, error)) (none T, _ error) {
 	select {
 	case calls <- struct{}{}:
 		defer func() { <-calls }()
@@ -122,7 +122,7 @@ func call[T any](ctx context.Context, f func() (T, error)) (none T, _ error) {
 
 // find lists a lane's notices.
 func (o *Outbox) find(ctx context.Context, lane string, where client.Condition, limit int) ([]client.Info, error) {
-	return call(ctx, func() ([]client.Info, error) {
+	return Call(ctx, func() ([]client.Info, error) {
 		return o.Fleet.Find(ctx, client.Filter{Prefix: o.noticesOf(lane), Where: where}, limit)
 	})
 }

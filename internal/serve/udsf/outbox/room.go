@@ -197,7 +197,7 @@ func (o *Outbox) survey(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, sendTime)
 		defer cancel()
 		if expected := int64(r.expect(lane)); expected > 0 {
-			count, err := call(ctx, func() (int64, error) { return o.Fleet.Count(ctx, client.Filter{Prefix: o.noticesOf(lane)}) })
+			count, err := Call(ctx, func() (int64, error) { return o.Fleet.Count(ctx, client.Filter{Prefix: o.noticesOf(lane)}) })
 			if err != nil || max(count-expected, expected-count) <= expected/16 {
 				return err
 			}

@@ -147,7 +147,7 @@ func (o *Outbox) uriOf(ctx context.Context, c *callback, n Notice) (string, erro
 	defer c.Unlock()
 	if needed.Sub(c.asked) >= TrustTime || c.nonce != n.Nonce {
 		asked := time.Now()
-		uri, err := call(ctx, func() (string, error) { return o.CallbackOf(ctx, n) })
+		uri, err := Call(ctx, func() (string, error) { return o.CallbackOf(ctx, n) })
 		if err != nil {
 			return "", err
 		}

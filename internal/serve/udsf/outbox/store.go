@@ -79,7 +79,7 @@ func (o *Outbox) load(ctx context.Context, parked []client.Info) (values [][]byt
 	for _, info := range parked {
 		words = append(words, []byte(info.Key))
 	}
-	reply, err := call(ctx, func() ([]byte, error) { return o.Fleet.Raw().Read(ctx, words) })
+	reply, err := Call(ctx, func() ([]byte, error) { return o.Fleet.Raw().Read(ctx, words) })
 	if err != nil {
 		return nil, err
 	} else if reply[0] == '-' {
@@ -115,7 +115,7 @@ func (o *Outbox) remove(ctx context.Context, keys []string) error {
 
 // transact returns a reply for each command.
 func (o *Outbox) transact(ctx context.Context, commands [][][]byte) ([][]byte, error) {
-	reply, err := call(ctx, func() ([]byte, error) { return o.Fleet.Raw().Transact(ctx, commands) })
+	reply, err := Call(ctx, func() ([]byte, error) { return o.Fleet.Raw().Transact(ctx, commands) })
 	if err != nil {
 		return nil, err
 	} else if reply[0] == '-' {

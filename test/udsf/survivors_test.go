@@ -1,0 +1,82 @@
+//go:build full
+
+package udsf
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+)
+
+func TestASchemaThatIsStoredAgainFindsItsUniqueValuesHeld(t *testing.T) {
+	g, sessions := calmStage(t), behind(t)
+	schema := document(`{"schemaId":"ue","metaTags":[{"tagName":"ip","keyType":"UNIQUE_KEY"}]}`)
+	const meta = `{"schemaId":"ue","tags":{"ip":["a"]}}`
+	lose := func() {
+		_, err := sessions.Remove(t.Context(), g.key("meta-schemas/ue"))
+		must(t, err)
+	}
+	g.must(201, "PUT meta-schemas/ue", schema)
+	g.must(201, "PUT records/1", mixed(meta))
+	lose()
+	g.must(201, "PUT records/1/blocks/x", content("text/plain", "1"))
+	g.must(201, "PUT meta-schemas/ue", schema)
+	g.must(409, "PUT records/2", mixed(meta))
+
+	lose()
+	g.must(204, "PUT records/1", mixed(`{"schemaId":"ue","tags":{"ip":["b"]}}`))
+	says(t, g.must(403, "PUT meta-schemas/ue", schema), "SCHEMA_IN_USE")
+	g.must(204, "DELETE records/1", nothing)
+	g.must(201, "PUT meta-schemas/ue", schema)
+}
+
+// The subscription is put back after a restore, as if its group had lost nothing.
+func TestASubscriptionThatOutlivesItsRecordsVersionHearsOfTheDeletion(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	f.Boot()
+	g, all, named, backup := stage(t, f, client.Options{}), newCallback(t), newCallback(t), filepath.Join(f.EmptyDir(), "backup")
+	open := func() *client.Store[[]byte] {
+		return client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0]}))
+	}
+	g.must(201, "PUT subs-to-notify/all", subscriber(all, ""))
+	g.must(201, "PUT records/1", mixed("{}", "v=kept"))
+	f.MustRun("backup", "--to", backup)
+	g.must(204, "PUT records/1", mixed("{}", "v=lost"))
+	g.must(201, "PUT subs-to-notify/named", subscriber(named, g.naming("1")))
+	stored, err := open().Get(t.Context(), g.key("subs-to-notify/named"))
+	must(t, err)
+
+	f.MustRun("restore", "--from", backup, "--confirm", rig.PlanIn(f.MustRun("restore", "--from", backup)))
+	_, _, err = open().Put(t.Context(), stored.Key, stored.Value, client.LookupTag(g.key("watches"), g.key("records/1")))
+	must(t, err)
+	await(t, "the record is deleted", func() bool {
+		got, _ := g.try(t.Context(), "DELETE records/1", nothing)
+		return got.status == 204 || got.status == 404
+	})
+	g.must(201, "PUT records/1", mixed("{}", "v=new"))
+	await(t, "the new record is heard of", func() bool { return slices.Contains(changes(named.heard())["1"], "CREATED:new") })
+	says(t, changes(named.heard()), "DELETED:kept")
+}
+
+// For a user with prefixes, a search looks at every session of every group.
+func TestARecordsSubscribersAreLookedUpAndNotSearchedFor(t *testing.T) {
+	g, c := calmStage(t), newCallback(t)
+	g.must(201, "PUT subs-to-notify/1", subscriber(c, ""))
+	g.before("LOOKUP.KEYS", "records/1", func() {})
+	g.must(201, "PUT records/1", mixed("{}", "v=a"))
+	c.await(1)
+}
+
+func TestASubscriptionThatChangesBetweenTheLookupsIsFound(t *testing.T) {
+	g, c := calmStage(t), newCallback(t)
+	g.must(201, "PUT records/1", mixed("{}", "v=a"))
+	g.must(201, "PUT subs-to-notify/1", subscriber(c, g.naming("1")))
+	g.before("LOOKUP.KEYS", "records/1", func() { g.must(200, "PUT subs-to-notify/1", subscriber(c, "")) })
+	g.must(204, "PUT records/1", mixed("{}", "v=b"))
+	is(t, changes(c.await(1)[:1]), "map[1:[UPDATED:b]]")
+}
