@@ -11,7 +11,7 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// Three reservations in four are in use when a sweep begins. So it lists them from its own voter's memory,
+// Most reservations are in use when a sweep begins. So it lists them from its own voter's memory,
 // and asks about a page of them in one command, which takes no round. Both are only hints.
 
 // The memory for the reservations that are checked together grows with the fleet, so that each connection has much to ask.

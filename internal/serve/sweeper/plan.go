@@ -16,7 +16,9 @@ const (
 	// new connections, once each of those would free unusedPerDial.
 	unusedShare, unusedPerDial = 4, 128
 	// Any other sweep is followed by a rest, of so much for each reservation that was in use and each connection.
-	restPerCheck, restPerDial = 5 * time.Millisecond, time.Second
+	restPerCheck, restPerDial = 50 * time.Microsecond, time.Second
+	// The shortest rest lets a sweep of a small store free many at once.
+	shortestRest = 2 * grace
 )
 
 // A panel is the groups that a sweeper watches, oldest first. Keys are hashed, so they are a fair sample.
@@ -79,19 +81,20 @@ type planner struct {
 	restUntil time.Time
 }
 
-// choose sweeps at once if that pays. It sweeps what does not pay once the number of unused
-// reservations has stopped changing, so that a fleet which falls quiet is left with none.
+// choose sweeps at once if that pays, and otherwise after each rest. Only a sweep that takes many connections for few
+// reservations also waits until their number has stopped changing, so that a fleet which falls quiet is left with none.
 func (p *planner) choose(s survey, now time.Time) (_ extent, pays bool) {
 	if s.unused != p.unused {
 		p.unused, p.since = s.unused, now
 	}
 	many := s.unused > 0 && s.unused*unusedShare >= s.reserved
+	worthDials, settled := !s.partial || s.unused >= unusedPerDial*panelSize, now.Sub(p.since) >= grace
 	switch {
-	case many && (!s.partial || s.unused >= unusedPerDial*panelSize):
+	case many && worthDials:
 		return allGroups, true
-	case s.unused == 0 || now.Sub(p.since) < grace || now.Before(p.restUntil):
+	case s.unused == 0 || now.Before(p.restUntil) || !worthDials && !settled:
 		return nothing, false
-	case many:
+	case many || s.partial && worthDials:
 		return allGroups, false
 	}
 	return untidyGroups, false
@@ -107,5 +110,5 @@ func stride(unused, of int) int {
 
 // rest follows a sweep that did not pay.
 func (p *planner) rest(inUse, dials int, now time.Time) {
-	p.restUntil = now.Add(time.Duration(inUse)*restPerCheck + time.Duration(dials)*restPerDial)
+	p.restUntil = now.Add(max(time.Duration(inUse)*restPerCheck, shortestRest) + time.Duration(dials)*restPerDial)
 }

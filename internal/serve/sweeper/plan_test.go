@@ -15,10 +15,10 @@ func TestWorkFollowsWhatThereIsToFree(t *testing.T) {
 		{400, 67_500, 100, 140, 1, 52_000},
 		{400, 67_500, 2000, 2800, 16, 54_000},
 		{400, 1000, 100, 3, 1, 52_000},
-		// While the panel is the whole fleet, the unused stay a fraction, or else what one second brings.
+		// While the panel is the whole fleet, the unused are what a few seconds bring, at a bounded rate of checks.
 		{groups: panelSize, inUse: 100_000},
-		{panelSize, 100_000, 100, 300, 0, 40_000},
-		{panelSize, 100_000, 2000, 6000, 0, 40_000},
+		{panelSize, 100_000, 100, 20_100, 0, 500},
+		{panelSize, 100_000, 2000, 20_100, 0, 10_000},
 		{panelSize, 100_000, 50_000, 100_000, 0, 50_000},
 	} {
 		var p planner
@@ -28,7 +28,11 @@ func TestWorkFollowsWhatThereIsToFree(t *testing.T) {
 			worst = max(worst, unused)
 			sample := survey{reserved: (c.inUse + unused) * panelSize / c.groups, unused: unused * panelSize / c.groups}
 			sample.partial = c.groups > panelSize
-			if extent, _ := p.choose(sample, time.Unix(int64(second), 0)); extent != nothing {
+			now := time.Unix(int64(second), 0)
+			if extent, pays := p.choose(sample, now); extent != nothing {
+				if !pays {
+					p.rest(c.inUse, c.groups-panelSize, now)
+				}
 				unused, checks, dials = 0, checks+c.inUse, dials+c.groups-panelSize
 			}
 		}
@@ -40,7 +44,7 @@ func TestWorkFollowsWhatThereIsToFree(t *testing.T) {
 
 func TestAFewUnusedReservationsAreSweptOnceTheyStopComing(t *testing.T) {
 	var p planner
-	few, now := survey{reserved: 10_000, unused: 1}, time.Unix(0, 0)
+	few, now := survey{reserved: 10_000, unused: 1, partial: true}, time.Unix(0, 0)
 	expect := func(after time.Duration, want extent) {
 		t.Helper()
 		if got, _ := p.choose(few, now.Add(after)); got != want {
@@ -49,7 +53,7 @@ func TestAFewUnusedReservationsAreSweptOnceTheyStopComing(t *testing.T) {
 	}
 	expect(0, nothing)
 	expect(grace, untidyGroups)
-	p.rest(few.reserved, 0, now)
+	p.rest(few.reserved, 0, now.Add(grace))
 	expect(2*grace, nothing)
 	expect(time.Minute, untidyGroups)
 }
