@@ -30,7 +30,7 @@ const (
 	// suspectsAtOnce are looked up together.
 	suspectsAtOnce = maxConnections * pipelineSize
 	// One pipeline at a time frees about 30,000 a second, and keeps other clients' writes waiting least. Beyond manySuspects that is too slow.
-	manySuspects = 1 << 17
+	manySuspects, hurriedPoolRest = 1 << 17, 250 * time.Millisecond
 )
 
 // suspects are the values that may be unused: for each space, bitmaps of 64 numbers.
@@ -57,18 +57,14 @@ func (su suspects) strike(page []byte) error {
 	})
 }
 
-// stride returns how many to look up, or have one group revoke, at once.
-func (su suspects) stride() int {
+func (su suspects) areMany() bool {
 	count := 0
 	for _, bitmaps := range su {
 		for _, bitmap := range bitmaps {
 			count += bits.OnesCount64(bitmap)
 		}
 	}
-	if count > manySuspects {
-		return suspectsAtOnce
-	}
-	return pipelineSize
+	return count > manySuspects
 }
 
 // batches yields them, with only their aliases set.
@@ -94,8 +90,8 @@ func (s *sweeper) runPools(ctx context.Context) {
 	defer s.keep(nil)
 	s.ages.longer = poolGrace - grace
 	for rest := shortestPoolRest; sleep(ctx, rest) == nil; {
-		listing, err := s.sweepPools(ctx)
-		rest = min(max(restPerListing*listing, shortestPoolRest), longestPoolRest)
+		var err error
+		rest, err = s.sweepPools(ctx)
 		if err != nil && ctx.Err() == nil {
 			s.Log.Info("some unused values of pools could not be freed, and will be tried again", "error", err)
 			rest = shortestPoolRest
@@ -109,8 +105,8 @@ func (s *sweeper) runPools(ctx context.Context) {
 	}
 }
 
-// sweepPools returns how long its listings took. It carries on past a group that is down.
-func (s *sweeper) sweepPools(ctx context.Context) (listing time.Duration, _ error) {
+// sweepPools returns how long to rest before the next. It carries on past a group that is down.
+func (s *sweeper) sweepPools(ctx context.Context) (rest time.Duration, _ error) {
 	began, owners := time.Now(), s.Routes().Keyspace
 	holders, counter := map[int]bool{}, uint64(0)
 	leads := s.Store(func(store *session.Store, leads bool) {
@@ -120,12 +116,12 @@ func (s *sweeper) sweepPools(ctx context.Context) (listing time.Duration, _ erro
 		}
 	})
 	if ctx.Err() != nil {
-		return 0, nil
+		return shortestPoolRest, nil
 	}
 	s.ages.saw(counter, time.Now()) // as a follower too, or each change of leader would begin the grace again
 	if !leads || len(holders) == 0 {
 		s.keep(nil)
-		return 0, nil
+		return shortestPoolRest, nil
 	}
 	s.keep(append(slices.Collect(maps.Keys(holders)), s.Group))
 	unused := suspects{}
@@ -133,22 +129,24 @@ func (s *sweeper) sweepPools(ctx context.Context) (listing time.Duration, _ erro
 		var page []byte
 		leads := s.Store(func(store *session.Store, _ bool) { page, cursor = store.ReservedPoolValues(cursor) })
 		if !leads {
-			return 0, nil
+			return shortestPoolRest, nil
 		}
 		if err := unused.add(page); err != nil {
-			return 0, err
+			return shortestPoolRest, err
 		}
 	}
 	failure := s.strikeCarried(ctx, unused, holders)
-	listing = time.Since(began)
-	atOnce := unused.stride()
+	rest, atOnce := min(max(restPerListing*time.Since(began), shortestPoolRest), longestPoolRest), pipelineSize
+	if failure == nil && unused.areMany() { // all the values of a group that is down are suspects, and none of those can be freed
+		rest, atOnce = hurriedPoolRest, suspectsAtOnce
+	}
 	for batch := range unused.batches {
 		if ctx.Err() != nil || s.kept[s.Group] == nil {
 			break
 		}
 		failure = cmp.Or(failure, s.freeSuspects(ctx, batch, holders, atOnce))
 	}
-	return listing, failure
+	return rest, failure
 }
 
 // strikeCarried asks each group which values it carries. Those that do not say are taken out of groups.

@@ -35,14 +35,14 @@ func (l *crowdedLeader) Read(buf []byte) (int, error) { return l.replies.Read(bu
 func TestASweepThatIsFarBehindFreesAPoolsValuesOnAllItsConnections(t *testing.T) {
 	const space = session.PoolSpace("\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00p{p}")
 	unused := suspects{space: {0: 1}}
-	if atOnce := unused.stride(); atOnce != pipelineSize {
-		t.Errorf("a few values are freed %d at a time", atOnce)
+	if unused.areMany() {
+		t.Error("a sweep hurries for one value")
 	}
 	for block := range uint64(2 * manySuspects / 64) {
 		unused[space][block] = 1<<64 - 1
 	}
-	if atOnce := unused.stride(); atOnce != maxConnections*pipelineSize {
-		t.Fatalf("many values are freed %d at a time", atOnce)
+	if !unused.areMany() {
+		t.Error("a sweep does not hurry for many values")
 	}
 	waves := map[string]*sync.WaitGroup{"ALIAS.GET": {}, "SESSION.REVOKE": {}, "ALIAS.RELEASE": {}}
 	for _, wave := range waves {
@@ -55,7 +55,7 @@ func TestASweepThatIsFarBehindFreesAPoolsValuesOnAllItsConnections(t *testing.T)
 		return &crowdedLeader{Conn: idle, waves: waves}, nil
 	}}
 	for batch := range unused.batches {
-		if err := s.freeSuspects(t.Context(), batch, map[int]bool{0: true}, unused.stride()); err != nil {
+		if err := s.freeSuspects(t.Context(), batch, map[int]bool{0: true}, suspectsAtOnce); err != nil {
 			t.Error(err)
 		}
 		break
