@@ -29,10 +29,10 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	send := (*conn).send
 	switch v := reach.reserving; {
 	case cmd.Name == "SESSION.LOOKUP":
-		send = lookUpIn(c.prefix())
+		send, r.mayStray = lookUpIn(c.prefix()), true
 	case cmd.Name == "LOOKUP.RESERVE": // it can have no link, since its ID is not kept under its first word
 	case v != nil:
-		v.oneHashSlot, send = len(r.hashSlots) == 1, v.send
+		v.oneHashSlot, send, r.mayStray = len(r.hashSlots) == 1, v.send, len(v.aliases) > 0
 	case len(r.hashSlots) == 1 && r.writes:
 		r.link = c.linkFor(&r, words)
 	case len(r.hashSlots) == 1:

@@ -153,11 +153,12 @@ func (c *conn) fetch(read func(context.Context, [][]byte) ([]byte, error), words
 	if is(words[0], "SESSION.FIND") || is(words[0], "SESSION.LIST") || is(words[0], "SESSION.DESCRIBE") {
 		cost += session.MaxRecord
 	}
-	held, err := s.takeRoom(ctx, []int{keyspace.HashSlot(words[1])}, cost)
+	hashSlots := hashSlotsOf(words[1:2])
+	held, err := s.takeRoom(ctx, hashSlots, cost)
 	if err != nil {
 		return nil, c.unlessAbandoned(errNoRoom)
 	}
-	defer c.keepForRead(held)()
+	defer c.keepWhileTimely(held, hashSlots, false)()
 	reply, err := c.sendRead(ctx, func() ([]byte, error) { return read(ctx, words) })
 	if err == nil && isError(reply) {
 		return nil, refusal(reply)

@@ -157,7 +157,7 @@ func (c *conn) makeJob() {
 		r.release = r.room.release
 	} else {
 		s := c.joinStretch(deadline)
-		r.ctx, r.done, r.release = s.ctx, s.leave, c.keepForRead(r.room)
+		r.ctx, r.done, r.release = s.ctx, s.leave, c.keepWhileTimely(r.room, r.hashSlots, false)
 	}
 	r.place = c.out.reserve()
 	j, _ := c.jobs.add(r, r.hashSlots)

@@ -101,8 +101,10 @@ func (s *Server) takeRoom(ctx context.Context, hashSlots []int, cost int64) (*ro
 			defer cancel()
 			return c.bound.Acquire(waiting, c.amount, since)
 		})
-		if taken {
+		if taken && (need.late || !s.roomFor(hashSlots, cost).late) {
 			return need, nil
+		} else if taken { // its group has become late while it waited
+			need.release()
 		}
 	}
 	return nil, ctx.Err()
@@ -148,23 +150,28 @@ func (r *room) take(await func(claim) (taken bool)) bool {
 	return true
 }
 
-// keepForRead returns the function that releases a read's room. Reads that were sent before their groups were known to be late could
-// hold all of maxWork for ever. So after a timeout they count as their connection's buffers.
-func (c *conn) keepForRead(held *room) (release func()) {
+// keepWhileTimely returns the function that releases the room of a request which may wait for long. Those that were sent before their
+// groups were known to be late could hold all of maxWork. So once one is, they count as their connection's buffers. So do those that
+// mayStray, and are still waiting after probeTime: an alias may lead them to any group, which they cannot be charged to.
+func (c *conn) keepWhileTimely(held *room, hashSlots []int, mayStray bool) (release func()) {
 	if held.late {
 		return held.release
 	}
-	work := held.claims[len(held.claims)-1].amount
-	timer := time.AfterFunc(c.server.cfg.Timeout, func() {
-		held.release()
-		c.out.hold(work)
+	work, began, given := held.claims[len(held.claims)-1].amount, time.Now(), false
+	stop := every(probeTime, func() (again bool) {
+		given = mayStray || slices.ContainsFunc(hashSlots, c.isLate) || time.Since(began) >= c.server.cfg.Timeout
+		if given {
+			held.release()
+			c.out.hold(work)
+		}
+		return !given
 	})
 	return func() {
-		early := timer.Stop()
-		if early {
-			held.release()
-		} else {
+		stop()
+		if given {
 			c.out.hold(-work)
+		} else {
+			held.release()
 		}
 	}
 }
