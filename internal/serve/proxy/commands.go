@@ -16,8 +16,9 @@ import (
 type command struct {
 	*resp.Command
 	// local answers a command that names no key. The others are forwarded.
-	local func(c *conn, args [][]byte) []byte
-	rules rules
+	local       func(c *conn, args [][]byte) []byte
+	rules       rules
+	countsTwice bool // resends.go
 
 	received prometheus.Counter
 	seconds  prometheus.Observer
@@ -110,6 +111,7 @@ func commandsByName(m *metrics) map[string]*command {
 	local("UNWATCH", 1, 0, (*conn).unwatch)
 
 	for name, cmd := range byName {
+		cmd.countsTwice = slices.Contains(countTwice, name)
 		cmd.received, cmd.seconds = m.commands.WithLabelValues(name), m.seconds.WithLabelValues(cmd.kind())
 	}
 	return byName
@@ -128,8 +130,10 @@ func (cmd *command) alwaysWrites() bool {
 
 func (cmd *command) isSession() bool { return strings.HasPrefix(cmd.Name, "SESSION.") }
 
-// takesID reports whether a write may have an ID of its program's.
-func (cmd *command) takesID() bool { return cmd.isSession() || strings.HasPrefix(cmd.Name, "POOL.") }
+// mayHaveID reports whether a write may have an ID of its program's.
+func (cmd *command) mayHaveID(words [][]byte) bool {
+	return (cmd.isSession() || strings.HasPrefix(cmd.Name, "POOL.")) && slices.ContainsFunc(words[2:], func(word []byte) bool { return is(word, "ID") })
+}
 
 func (cmd *command) kind() string {
 	if cmd.writes() {

@@ -25,6 +25,7 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 		return
 	}
 	r := request{command: cmd, writes: cmd.writes(), bytes: sizeOf(words), routes: reach.routes, keys: reach.keys, hashSlots: hashSlotsOf(reach.routes)}
+	r.print = cmd.fingerprint(words)
 
 	send := (*conn).send
 	switch v := reach.reserving; {

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"bytes"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,9 +26,8 @@ type link struct {
 // linkFor returns the link of a write to one hash slot, if it can have one.
 func (c *conn) linkFor(r *request, words [][]byte) *link {
 	const wordsOfAfter = 3
-	mayHaveID := slices.ContainsFunc(words[2:], func(word []byte) bool { return is(word, "ID") }) && r.command.takesID()
 	switch name := r.command.Name; {
-	case c.sequence.unordered, mayHaveID, len(words)+wordsOfAfter > resp.MaxWords, r.bytes > resp.MaxFrame/2:
+	case c.sequence.unordered, r.command.mayHaveID(words), len(words)+wordsOfAfter > resp.MaxWords, r.bytes > resp.MaxFrame/2:
 	case name == "GETEX", name == "SESSION.ATOMIC": // the first may be a read
 	case c.server.cfg.Fleet.TakesLinks(words[1]):
 		return &link{Link: client.NewLink(words[1]), words: words, group: c.groupOf(r)}

@@ -77,6 +77,7 @@ func (c *conn) beginAlone(cmd *command, words [][]byte) bool {
 	group, late := s.cfg.Fleet.GroupOf(l.hashSlot)
 	// The intake's timer was set when the input arrived, and must still be running.
 	usual := !late && time.Since(c.in.arrived) < readAheadAfter/2 && !s.departures.holdUp(c.precedenceIn([]int{l.hashSlot}))
+	usual = usual && !s.givenUp.has(cmd.fingerprint(l.words))
 	taken := usual && len(l.words[1]) <= session.MaxKey && s.takeFreeRoomIn(&l.room, group, costOf(sizeOf(l.words), 1))
 	if !taken {
 		idleLones.Put(l)
@@ -146,7 +147,7 @@ func (c *conn) makeJob() {
 	c.solo.lone, l.answered = nil, make(chan struct{})
 	r := &request{
 		command: l.command, hashSlots: []int{l.hashSlot}, keys: 1, writes: l.command.writes(), ordered: !c.sequence.unordered,
-		arrived: l.arrived, began: l.began, sent: l.began, priority: l.priority, room: &l.room,
+		arrived: l.arrived, began: l.began, sent: l.began, priority: l.priority, room: &l.room, print: l.command.fingerprint(l.words),
 	}
 	_ = c.jobs.window.Acquire(context.Background(), r.width())
 	c.sequence.group = c.groupOf(r)

@@ -17,6 +17,7 @@ type metrics struct {
 	registry                     *prometheus.Registry
 	commands, errors, closed     *prometheus.CounterVec
 	unknown, unavailable, losses prometheus.Counter
+	resent                       prometheus.Counter
 	seconds                      *prometheus.HistogramVec
 }
 
@@ -33,6 +34,7 @@ func newMetrics(s *Server) *metrics {
 	m.closed = add.NewCounterVec(counter("closed_total", "Connections that the proxy ended."), []string{"reason"})
 	m.unknown = add.NewCounter(counter("unknown_commands_total", "Commands that the proxy does not have."))
 	m.unavailable = add.NewCounter(counter("unavailable_total", "Commands that no leader would take in time."))
+	m.resent = add.NewCounter(counter("resent_total", "Writes that were refused because a library may have sent them again."))
 	m.losses = add.NewCounter(counter("losses_total", "Times that acknowledged writes were found to be lost."))
 	m.seconds = add.NewHistogramVec(prometheus.HistogramOpts{
 		Name: metricPrefix + "command_seconds", Help: "Time from reading a command on keys until its reply is ready.",

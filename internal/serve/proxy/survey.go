@@ -41,6 +41,7 @@ func (c *conn) makeSurvey() {
 		c.endSolo()
 		s.all = s.unstarted.clone()
 		s.all.add(c.jobs.hashSlotsWritten())
+		c.noteGivenUp()
 		close(s.made)
 	})
 }

@@ -1,0 +1,138 @@
+package proxy
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A library that gets no reply in time hangs up, and sends the write again on another connection. So it does if the proxy closes
+// the connection. Nothing tells that from a second, honest write, so it can be neither dropped nor given the first one's reply.
+// But it can be refused, which is true of both. So for each write that a program has given up on, and that would count twice,
+// the next that is just like it gets an error. See journal/bugs/a-librarys-resend-counted-twice.md.
+
+const (
+	// shortestPatience is less than any library waits for a reply. A program that hangs up sooner after its last input never wanted one.
+	shortestPatience = 500 * time.Millisecond
+	// resendTime is more than any library waits before it resends.
+	resendTime = 5 * time.Second
+	// mostGivenUp bounds the writes that are remembered.
+	mostGivenUp = 1 << 16
+)
+
+var mayBeResent = failure("ERR RESENT this write was refused, because an earlier one just like it lost its connection before its reply, " +
+	"and may be applied: read the key before you repeat it")
+
+// countTwice are the writes whose repeat would change the result.
+var countTwice = strings.Fields("INCR INCRBY INCRBYFLOAT DECR DECRBY HINCRBY HINCRBYFLOAT APPEND LPUSH RPUSH LPUSHX RPUSHX LPOP RPOP LREM " +
+	"SESSION.ATOMIC SESSION.PATCH")
+
+// A fingerprint stands for such a write, or a transaction that has one. It is 0 for any other.
+type fingerprint uint64
+
+func (cmd *command) fingerprint(words [][]byte) fingerprint {
+	if !cmd.countsTwice || cmd.mayHaveID(words) {
+		return 0
+	}
+	hash := xxh3.HashString(cmd.Name)
+	for _, word := range words[1:] {
+		hash = xxh3.HashSeed(word, hash)
+	}
+	return fingerprint(hash | 1)
+}
+
+func (t *transaction) fingerprint() (all fingerprint) {
+	for i, cmd := range t.commands {
+		if one := cmd.fingerprint(t.words[i]); one != 0 {
+			all = (all*31+one)<<1 | 1
+		}
+	}
+	return all
+}
+
+// givenUp are the writes whose resends have yet to come.
+type givenUp struct {
+	mu    sync.Mutex
+	count atomic.Int64
+	by    map[fingerprint][]*conn
+}
+
+// noteGivenUp is part of the survey, so it comes before any resend is handled.
+func (c *conn) noteGivenUp() {
+	prints, g := c.jobs.unansweredPrints(), &c.server.givenUp
+	if len(prints) == 0 || !c.broken() && (c.stopped.Load() || c.in.silentFor() < shortestPatience) {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	prints = prints[:min(len(prints), mostGivenUp-int(g.count.Load()))]
+	for _, print := range prints {
+		g.by[print] = append(g.by[print], c)
+	}
+	g.count.Add(int64(len(prints)))
+	time.AfterFunc(resendTime, func() {
+		for _, print := range prints {
+			g.take(print, func(of *conn) bool { return of == c })
+		}
+	})
+}
+
+// take forgets the oldest such write of some connections, and reports whether there was one.
+func (g *givenUp) take(print fingerprint, of func(*conn) bool) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	at := slices.IndexFunc(g.by[print], of)
+	if at < 0 {
+		return false
+	}
+	g.count.Add(-1)
+	g.by[print] = slices.Delete(g.by[print], at, at+1)
+	if len(g.by[print]) == 0 {
+		delete(g.by, print)
+	}
+	return true
+}
+
+func (g *givenUp) has(print fingerprint) bool {
+	if print == 0 || g.count.Load() == 0 {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.by[print]) > 0
+}
+
+// refuseIfResent answers a write that may be a resend, and reports whether it has. A program that
+// hangs up at once is no library that resends, and would not see the error, so its write goes on.
+func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
+	s := c.server
+	if print == 0 {
+		return false
+	}
+	if surveys := c.precedenceIn(nil); s.departures.holdUp(surveys) {
+		c.holdUpReader(func() { _ = c.awaitDeparted(c.whole, surveys, true) })
+	}
+	if !s.givenUp.has(print) {
+		return false
+	}
+	if !c.hasStayed {
+		c.holdUpReader(func() {
+			select {
+			case <-c.departure.begun.Done():
+			case <-time.After(readAheadAfter):
+			}
+		})
+		c.hasStayed = true
+	}
+	refused = !c.hasDeparted() && s.givenUp.take(print, func(*conn) bool { return true })
+	if refused {
+		s.metrics.resent.Inc()
+		s.warn("refused a write that a library may have sent again: set the program's timeout above --timeout", "client", c.socket.RemoteAddr())
+		c.reply(mayBeResent)
+	}
+	return refused
+}

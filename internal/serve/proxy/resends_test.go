@@ -1,0 +1,80 @@
+package proxy
+
+import (
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+)
+
+// giveUpOn has a program wait for a reply, in vain.
+func (s *stage) giveUpOn(commands ...string) {
+	gone := s.connect()
+	gone.send(commands...)
+	time.Sleep(time.Second)
+	gone.hangUp()
+}
+
+func TestAResendIsRefusedOnceForEachWriteThatWasGivenUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		commands, replies []string
+		call              string
+	}{
+		"alone":         {[]string{"INCR n"}, nil, "once INCR n"},
+		"in a pipeline": {[]string{"PING", "RPUSH n x"}, []string{"+PONG"}, "once RPUSH n x"},
+		"a transaction": {[]string{"MULTI", "INCR n", "EXEC"}, []string{"+OK", "+QUEUED"}, "together INCR n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, Config{}, func(s *stage) {
+				s.giveUpOn(c.commands...)
+				p := s.connect()
+				p.send(c.commands...)
+				time.Sleep(readAheadAfter)
+				p.expect(append(c.replies, "-ERR RESENT...")...)
+				s.answer(c.call, "*1 :1")
+				s.expectCalls()
+				p.send(c.commands...)
+				s.expectCalls(c.call)
+			})
+		})
+	}
+}
+
+func TestAResendAfterTheProxyHasClosedAConnectionIsRefused(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		first, second := s.connect(), s.connect()
+		first.send("LPOP n")
+		s.fail("once LPOP n", client.ErrUnknown)
+		first.expect("closed")
+		second.send("LPOP n")
+		time.Sleep(readAheadAfter)
+		second.expect("-ERR RESENT...")
+	})
+}
+
+func TestAWriteThatCannotBeAResendIsApplied(t *testing.T) {
+	for name, c := range map[string]struct {
+		first  func(*stage)
+		second string
+		stays  bool
+	}{
+		"the first never waited": {func(s *stage) { p := s.connect(); p.send("INCR n"); p.hangUp() }, "INCR n", true},
+		"the second hangs up":    {func(s *stage) { s.giveUpOn("INCR n") }, "INCR n", false},
+		"it differs":             {func(s *stage) { s.giveUpOn("INCR n") }, "INCRBY n 1", true},
+		"it comes much later":    {func(s *stage) { s.giveUpOn("INCR n"); time.Sleep(resendTime) }, "INCR n", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, Config{}, func(s *stage) {
+				c.first(s)
+				p := s.connect()
+				p.send(c.second)
+				if !c.stays {
+					p.hangUp()
+				}
+				time.Sleep(readAheadAfter)
+				s.answer("once INCR n", ":1")
+				s.answer("once "+c.second, ":2")
+			})
+		})
+	}
+}
