@@ -3,13 +3,16 @@
 package udsf
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/serve/udsf/record"
 )
 
 func TestASchemaThatIsStoredAgainFindsItsUniqueValuesHeld(t *testing.T) {
@@ -34,7 +37,22 @@ func TestASchemaThatIsStoredAgainFindsItsUniqueValuesHeld(t *testing.T) {
 	g.must(201, "PUT meta-schemas/ue", schema)
 }
 
-// The subscription is put back after a restore, as if its group had lost nothing.
+// The test takes the alias as the repair does.
+func TestOpenBugARecordThatARepairHasStrippedLeavesItsUniqueValueFree(t *testing.T) {
+	g, sessions := calmStage(t), behind(t)
+	const meta = `{"schemaId":"ue","tags":{"ip":["a"]}}`
+	g.must(201, "PUT meta-schemas/ue", document(`{"schemaId":"ue","metaTags":[{"tagName":"ip","keyType":"UNIQUE_KEY"}]}`))
+	g.must(201, "PUT records/1", mixed(meta))
+	first, err := sessions.Get(t.Context(), g.key("records/1"))
+	must(t, err)
+	_, err = sessions.Patch(t.Context(), first.Key, 0, client.Unalias(first.Aliases[0]))
+	must(t, err)
+	got, err := g.try(t.Context(), "PUT records/2", mixed(meta))
+	must(t, err)
+	openbug.Shows(t, got.status != 409, "a second record with the value got %d", got.status)
+}
+
+// After a restore, the subscription is put back with a later version than its record has, as a rollback of the record's group leaves it.
 func TestASubscriptionThatOutlivesItsRecordsVersionHearsOfTheDeletion(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
@@ -46,13 +64,20 @@ func TestASubscriptionThatOutlivesItsRecordsVersionHearsOfTheDeletion(t *testing
 	g.must(201, "PUT subs-to-notify/all", subscriber(all, ""))
 	g.must(201, "PUT records/1", mixed("{}", "v=kept"))
 	f.MustRun("backup", "--to", backup)
-	g.must(204, "PUT records/1", mixed("{}", "v=lost"))
 	g.must(201, "PUT subs-to-notify/named", subscriber(named, g.naming("1")))
 	stored, err := open().Get(t.Context(), g.key("subs-to-notify/named"))
 	must(t, err)
 
 	f.MustRun("restore", "--from", backup, "--confirm", rig.PlanIn(f.MustRun("restore", "--from", backup)))
-	_, _, err = open().Put(t.Context(), stored.Key, stored.Value, client.LookupTag(g.key("watches"), g.key("records/1")))
+	sessions := open()
+	later, _, err := sessions.Put(t.Context(), g.key("traces/later"), nil)
+	must(t, err)
+	subscription, err := record.Decode(stored.Value)
+	must(t, err)
+	subscription.Block("since").Data = fmt.Appendf(nil, `{%q:%d}`, g.key("records/1"), later)
+	stored.Value, err = subscription.Encode()
+	must(t, err)
+	_, _, err = sessions.Put(t.Context(), stored.Key, stored.Value, client.LookupTag(g.key("watches"), g.key("records/1")))
 	must(t, err)
 	await(t, "the record is deleted", func() bool {
 		got, _ := g.try(t.Context(), "DELETE records/1", nothing)

@@ -3,6 +3,8 @@ package proxy
 import (
 	"fmt"
 	"testing"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 func TestASplitReadGivesTheKeysOfOneInstant(t *testing.T) {
@@ -56,4 +58,16 @@ func TestASplitReadTakesAHashForAKeyWithNoValue(t *testing.T) {
 			p.expect(want)
 		})
 	}
+}
+
+// One of the keys exists at every instant: a writer creates each before it deletes the other, and each read comes while its own is absent.
+func TestOpenBugASplitReadOverlooksKeysThatComeAndGo(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p := s.connect()
+		p.send("EXISTS a b")
+		for range 3 {
+			s.pass("a0 b0")
+		}
+		openbug.Shows(s, p.next() == ":0", "it said that neither exists")
+	})
 }
