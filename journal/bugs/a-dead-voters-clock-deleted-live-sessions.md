@@ -15,7 +15,11 @@ Every voter sees the same in both, apart from a constant. A timer that is on tim
 | count a silent clock only if all five had agreed with it | both of the tester's scripts would pass, but the second run still deletes sessions with two wrong clocks |
 | **count only clocks that answer** | chosen. Both runs are late, which loses nothing |
 
-**Fix.** While three clocks answer, a silent one does not count. A voter also asks every 250 ms while any clock that answers is behind its own, so a dead or corrected clock stops counting within half a second. If all had agreed, that takes until the next comparison, ten seconds at most.
+**Fix.** While three clocks answer, a silent one does not count. A voter also asks every 250 ms while any clock that answers is behind its own, so a dead or corrected clock stops counting within half a second.
+A tester of that (a model) had all five agree, and then killed one and corrected two. Until the next comparison, up to ten seconds later, new sessions were still deleted. So a leader now asks every 250 ms while a timer is due within three seconds, and logs a date only on three such answers.
+A timer that is due at once holds the rounds for that round trip, and at most 250 ms, so that no read overtakes it. `TestATimerThatSeemsDueWaitsForTheClocksAsTheyAreNow` shows that.
+
+That tester also saw `status` name the two right clocks of four. The witnesses' clocks now settle such a tie (`TestTheWitnessesShowWhichTwoOfFourClocksAreWrong`).
 
 **Cost.** Two slow clocks delay absolute timers while one voter is down, and so does one while two are down. The second script so assumes the other choice: its copy demands that the timer is not early, and fires once the dead voter returns.
 

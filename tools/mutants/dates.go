@@ -13,6 +13,9 @@ var dateMutants = []mutant{
 	{"dates: a voter that outvotes a slower clock asks no sooner", "TestADeadVotersClockEndsNoSessionEarly", []edit{
 		{"protocol/voter/clocks.go", "own-r.latest > clocksSlack", "false"},
 	}},
+	{"dates: an old comparison fires a timer", "TestATimerThatSeemsDueWaitsForTheClocksAsTheyAreNow", []edit{
+		{"protocol/voter/clocks.go", "c.readings[slot].overdue = now\n", "_ = slot\n"},
+	}},
 	{"dates: a voter's own leap counts before it has asked again", "TestAFastClockOfTheLeaderCompletesNoMajorityOfEarlierReadings", []edit{
 		{"protocol/voter/clocks.go", "min(own, cmp.Or(c.ownThen, own))", "own"},
 	}},

@@ -10,6 +10,9 @@ var laggardMutants = []mutant{
 	{"laggards: a sound voter is retired for one that is behind", "TestASoundVoterIsNotRetiredForALearnerThatIsFarBehind", []edit{
 		{"protocol/voter/handoff.go", "(keepsPace || !incumbentKeepsUp)", "(keepsPace || true)"},
 	}},
+	{"laggards: snapshots pass for keeping pace", "tuning/timers.TestALearnerKeepsPaceOnlyIfItsLapsAreShortAndOfEntries", []edit{
+		{"tuning/timers/handoff.go", "if needsSnapshot {", "if false {"},
+	}},
 	{"laggards: a far voter is retired with the only copy of a base", "TestAFarVoterIsRetiredOnlyOnceTheWestHasEveryBaseWithoutIt", []edit{
 		{"protocol/voter/handoff.go", "l.storedFar() < l.far.stored", "false"},
 	}},

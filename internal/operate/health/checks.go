@@ -301,7 +301,7 @@ func printChecks(p admin.Printer, checks []Check) {
 
 // wrongClocks advises on the voters whose clocks are so far from most voters' that dated IDs suffer.
 func (in *inspection) wrongClocks() []admin.Problem {
-	most := admin.SkewFromMost(in.Groups)
+	most := admin.SkewFromMost(in.everyGroup()) // the witnesses settle a tie among a group's own
 	problems := in.byHost(
 		func(p admin.Process) bool { return (p.Status.Skew - most).Abs() > writeid.MaxLead },
 		fmt.Sprintf("running on a clock that is over %v from most voters'", writeid.MaxLead),

@@ -69,7 +69,7 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	incumbentHealthy := slices.ContainsFunc(healthy, inThisSlot)
 	dispensable := l.Roster.Shape().Commits(len(slices.DeleteFunc(healthy, inThisSlot)))
 	timer := l.timeLearner(seat, h, incumbentHealthy && !dispensable)
-	keepsPace := timer.KeepsPace(l.match(learner), l.Applied.Index) || l.keepsUp(learner)
+	keepsPace := timer.KeepsPace(l.match(learner), l.Applied.Index, l.transfers.isDueTo(learner)) || l.keepsUp(learner)
 	incumbentKeepsUp := slices.ContainsFunc(l.Healthy(false), inThisSlot)
 	isReady := dispensable && l.match(learner) >= h.target && (keepsPace || !incumbentKeepsUp)
 	h.leaving = isReady || h.leaving && l.changing

@@ -107,15 +107,25 @@ type dating struct {
 // nextDate returns when a date is to be logged, or nextTurn if that is sooner, since the wall clock may be set meanwhile.
 func (l *leader) nextDate() time.Duration {
 	due, ok := l.Sessions.NextDate()
-	if !ok || l.dating.pending || !l.knowsDate() || !l.drain.pause.Over() {
+	if !ok || l.dating.pending || !l.knowsDate() || !l.drain.pause.Over() || l.clocks.hurriedAt != 0 && !l.clocks.confirmsExpiries(l.clock.Now) {
 		return l.nextTurn()
 	}
 	return max(l.dating.next, l.clock.Now+min(due-max(l.expiryDate(), 0), longestStall/2))
 }
 
+// awaitsClocks holds the rounds for a moment, while the clocks have yet to confirm a date that seems to be due. See logDate.
+func (l *leader) awaitsClocks() bool {
+	c, now := &l.clocks, l.clock.Now
+	if c.hurriedAt == 0 || now >= c.hurriedAt+clocksSlack || c.confirmsExpiries(now) {
+		return false
+	}
+	due, ok := l.Sessions.NextDate()
+	return ok && due <= l.expiryDate()
+}
+
 func (l *leader) logDate() {
 	l.reckon()
-	if !l.clock.Reached(l.nextDate()) {
+	if !l.clock.Reached(l.nextDate()) || !l.clocks.confirmsExpiries(l.clock.Now) {
 		return
 	}
 	l.dating.pending, l.dating.next = true, l.clock.Now+session.ShortestPeriod

@@ -232,6 +232,10 @@ func (ts *transfers) resumeOne() {
 	}
 }
 
+func (ts *transfers) isDueTo(i roster.Incarnation) bool {
+	return slices.Contains(ts.postponed, i) || slices.ContainsFunc(ts.active, func(t *transfer) bool { return t.to == i })
+}
+
 // needThisLeader reports whether a change of leader would end a transfer.
 func (ts *transfers) needThisLeader() bool {
 	return slices.ContainsFunc(ts.active, (*transfer).isLeaders)

@@ -265,8 +265,11 @@ func (l *Learner) Review(heardAt time.Duration) {
 func (l *Learner) RanOut() bool { return l.ranOut > 0 }
 
 // KeepsPace reports whether the learner trails by a short time that is not growing, as one does whose syncs are slow.
-// If its link or its disk is slower than the writes, each lap is longer than the last.
-func (l *Learner) KeepsPace(stored, applied uint64) bool {
+// If its link or its disk is slower than the writes, each lap is longer than the last, until it needs a snapshot.
+func (l *Learner) KeepsPace(stored, applied uint64, needsSnapshot bool) bool {
+	if needsSnapshot {
+		l.lapBegan, l.lastLap, l.isSteady = l.h.Now-years, years, false
+	}
 	lap := l.h.Now - l.lapBegan
 	if stored >= l.lapEnd {
 		l.isSteady = lap <= l.lastLap && l.lastLap <= l.h.Timing.Learner
