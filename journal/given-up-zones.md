@@ -29,12 +29,13 @@ No rule can do without a limit. To the west, an east that is wholly restored loo
   Now the Take is in an eastern log, and `site lose` refuses when it finds one that the eastern data disks lack.
 - **A claimant obeys no era that its log has given up.** Otherwise the old leader refuses the new witness's disks, or with `superseded_storage = "rebuild"` takes them back, and they count as its eastern voters.
   It shows its stored roster to that era's members, which then do as they would for a running era.
+- **A serving group makes no record at a witness that hears nothing of the east.** Seed 425 of the new random runs found that one did, when the link was mended before the old witness had given way. That record looked like a take-over in the west, so both witnesses latched.
 
 The count travels in a field that the reply to a Read did not use, so no feature level is needed. The rule holds once the witness's leader and the founder have been upgraded.
 
 A simpler design had the witness hold back its reply to a Take. The data group would then promise and fail in a loop, with no reason in its status, and could not count its own disks. It was not built.
 
 ## The cost
-- A group of a crossed fleet that has lost its majority waits, with no latch, while three of those five disks or both of the witness's are silent. `site lose` of the zone or of those hosts ends that. Serving groups pay nothing.
+- A group of a crossed fleet that has lost its majority waits, with no latch, while three of those five disks or both of the witness's are silent. `site lose` of the zone or of those hosts ends that. A serving group only waits to replace a lost record.
 - A founding waits for its Take to cross between the zones, and for up to 100 ms more.
 - If the west is lost between a Take and its founding, `site lose west` refuses, and it takes `recover --all` with `--dead`. So it does if the eastern data disks are all from an earlier era, or if every eastern host of a witness is lost too.

@@ -51,6 +51,9 @@ var givenUpMutants = []mutant{
 	{"a take-over goes on from disks that a voter contradicts", "operate/sites.TestATakeOverLeavesAGroupStoppedIfAVoterRemembersMore", []edit{
 		{"operate/sites/takeover.go", " && !survey.Contradicted", ""},
 	}},
+	{"a group makes a record at a witness that was given up", "TestAGroupMakesNoRecordAtAWitnessThatWasGivenUp", []edit{
+		{"protocol/voter/relist.go", "if reply.Op == witness.Read && !evidence", "if false && !evidence"},
+	}},
 	{"a zone is given up though it has begun an era", "operate/sites.TestAZoneThatHasBegunAnEraIsNotGivenUp", []edit{
 		{"operate/sites/takeover.go", "return t.checkOwners(l, g, part.Survey.Owners)", "return nil"},
 	}},

@@ -9,6 +9,9 @@ var shutOutMutants = []mutant{
 	{"a leader that misses two checks is unreachable", "TestLeadershipStaysWhenEveryVoterHasTheSameGreyFailure", []edit{
 		{"tuning/directory/names.go", ">= clock.Timing.NameCheck/2:", ">= 0:"},
 	}},
+	{"a leader believes its own failed checks", "TestALeaderWhoseOwnChecksFailTooGivesUpTheLead", []edit{
+		{"tuning/succession/succession.go", "case s.Names.Silent(i.Slot) && ", "case false && "},
+	}},
 	{"a preferred voter is given the lead unchecked", "TestAnHeirBehindAClosedPortIsNotGivenTheLead", []edit{
 		{"tuning/succession/succession.go", " || !s.Names.Reached(s.preferred.Slot)", ""},
 		silenceIsExcused,

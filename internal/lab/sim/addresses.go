@@ -24,6 +24,8 @@ type socket struct {
 	private bool
 	// closed means that a firewall drops new connections to it. Its process can still dial out.
 	closed bool
+	// losesLarge means that no handshake ends, to it or from it.
+	losesLarge bool
 }
 
 const wildcard = "0.0.0.0:7001"
@@ -136,7 +138,7 @@ func (n *Network) route(from *Process, entries ...roster.Process) (to []*Process
 // process completes no handshake, so it is as silent as one that has vanished
 // or is cut off. One that has only died has a neighbour to confirm it.
 func (n *Network) presence(from *Process, s *socket, boot roster.BootKey) roster.Presence {
-	if s == nil || s.closed {
+	if s == nil || s.closed || s.losesLarge || from.socket.losesLarge {
 		return roster.Unknown
 	}
 	switch p := s.listener; {

@@ -252,3 +252,24 @@ func TestTwoZonesRestartByThemselvesWithAMajorityOfTheFirst(t *testing.T) {
 		})
 	}
 }
+
+// One new witness is down when its old one comes within reach. A record there would look like a take-over in the west.
+func TestAGroupMakesNoRecordAtAWitnessThatWasGivenUp(t *testing.T) {
+	play(t, scriptSeeds(), func(w *World) {
+		z := newTwoZones(w)
+		z.cutApart()
+		kept := z.giveUpWest()
+		x := z.Witnesses[0]
+		kill(of(x.World, z.east)...)
+		x.Heal()
+		kept()
+		z.Await("the group drops that record", func() bool { return len(z.Roster().Records) == 1 })
+		z.Run(10 * second)
+		keepers := of(x.World, z.east)
+		for i := range keepers {
+			restart(&keepers[i])
+		}
+		seated(x.World, keepers...)
+		z.Await("it has two again", func() bool { return len(z.Roster().Records) == 2 })
+	})
+}

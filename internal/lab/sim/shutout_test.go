@@ -5,6 +5,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"example.com/muster/internal/protocol/message"
 )
 
 func TestAnHeirBehindAClosedPortIsNotGivenTheLead(t *testing.T) {
@@ -43,5 +45,19 @@ func TestFollowersThatWereCutOffDoNotUnseatTheirLeader(t *testing.T) {
 		w.Run(30 * second)
 		w.Heal()
 		w.Throughout(30*second, "it still leads", a.leads)
+	})
+}
+
+// It has found every follower silent by the time that they say the same of it.
+func TestALeaderWhoseOwnChecksFailTooGivesUpTheLead(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		a.socket.losesLarge = true
+		held := w.Catch(func(p Packet) bool { hello, ok := p.Body.(*message.Hello); return ok && hello.Reach != 0 })
+		w.Run(time.Minute)
+		held.Lift()
+		w.Await("another leads", func() bool { return w.Leader() != nil && !a.leads() })
+		w.Throughout(3*time.Minute, "it does not lead again", func() bool { return !a.leads() })
+		a.socket.losesLarge = false
 	})
 }

@@ -3,6 +3,7 @@ package voter
 import (
 	"slices"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/tuning/timers"
@@ -139,6 +140,9 @@ func (l *leader) driveCreation(c *creation) {
 }
 
 func (l *leader) continueJoining(w int, reply *witness.Reply) {
+	if reply.Op == witness.Read && !evidence.HearsFirstZone(reply, 1) {
+		return // that witness may have been given up, and a new record would keep it from giving way
+	}
 	if s := l.nextWitness; s != nil && s.witness == w && reply.Status == witness.OK {
 		s.answers = true
 	}

@@ -118,6 +118,9 @@ func (n *Names) Recheck(slot int) { n[slot].suspect, n[slot].reached = true, fal
 // Reached reports whether the last check of a slot found its process.
 func (n *Names) Reached(slot int) bool { return n[slot].reached }
 
+// Silent reports whether a slot's name gave no answer to the last check. The fault may then be the checker's own.
+func (n *Names) Silent(slot int) bool { return n[slot].silent }
+
 // Checked reports whether a check of a slot's latest process has ended.
 func (n *Names) Checked(slot int) bool { return n[slot].answered }
 

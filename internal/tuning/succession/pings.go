@@ -55,7 +55,7 @@ func (p *Pinger) runUntil(t time.Duration) {
 func (p *Pinger) Work(unfit bool) {
 	if unfit && p.nextDecline.Over() {
 		p.nextDecline = p.NextReminder()
-		p.pingAll(&Ping{Slow: true})
+		p.decline()
 	}
 	if p.Now >= p.until || p.Now < p.next {
 		return
@@ -72,6 +72,9 @@ func (p *Pinger) Work(unfit bool) {
 	p.enter(p.Slot, ping)
 	p.pingAll(ping)
 }
+
+// decline asks the other voters not to hand leadership to this one for a while.
+func (p *Pinger) decline() { p.pingAll(&Ping{Slow: true}) }
 
 func (p *Pinger) enter(slot int, ping *Ping) {
 	p.table.usual[slot] = ping.Latencies

@@ -87,10 +87,9 @@ type Standing struct {
 
 // Review is called at each heartbeat, with the healthy voters.
 func (s *Succession) Review(healthy []roster.Incarnation, leader Standing) {
-	reachable := slices.DeleteFunc(healthy, s.unreachable)
+	reachable := slices.DeleteFunc(slices.Clone(healthy), s.unreachable)
 	if s.unreachable(s.Me) {
-		unchecked := func(i roster.Incarnation) bool { return !s.Names.Checked(i.Slot) }
-		s.leaveForClients(slices.DeleteFunc(slices.Clone(reachable), unchecked))
+		s.leaveForClients(healthy)
 	}
 	if leader.Unfit {
 		s.handToOneOf(slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids), "it does not know every group")
@@ -105,12 +104,24 @@ func (s *Succession) Review(healthy []roster.Incarnation, leader Standing) {
 }
 
 // leaveForClients hands over, and tells the others not to hand back. Some may still reach this voter, and would pass leadership to and fro.
-func (s *Succession) leaveForClients(reachable []roster.Incarnation) {
-	if len(reachable) == 0 || s.Now < s.failsAt {
-		return
+// A fault that keeps connections from this voter may stop its own too, so a voter that its checks only find silent will do.
+func (s *Succession) leaveForClients(healthy []roster.Incarnation) {
+	var best, avoided, silent []roster.Incarnation
+	for _, i := range healthy {
+		switch reachable := !s.unreachable(i); {
+		case i == s.Me || !s.Names.Checked(i.Slot):
+		case reachable && !s.Pinger.avoids(i):
+			best = append(best, i)
+		case reachable:
+			avoided = append(avoided, i)
+		case s.Names.Silent(i.Slot) && !s.Pinger.avoids(i):
+			silent = append(silent, i)
+		}
 	}
-	s.Pinger.pingAll(&Ping{Slow: true})
-	s.handToOneOf(append(slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids), reachable...), "clients cannot reach it")
+	if voters := slices.Concat(best, avoided, silent); len(voters) > 0 && s.Now >= s.failsAt {
+		s.Pinger.decline()
+		s.handToOneOf(voters, "clients cannot reach it")
+	}
 }
 
 // yieldToPreferred hands leadership to a more preferred voter that has been healthy for a while, and takes a new connection. That spreads
