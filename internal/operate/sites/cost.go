@@ -87,9 +87,13 @@ func (l *Layout) CostOf(site string) Cost {
 }
 
 // AddedRisks returns the gravest risk of each group that is less safe where its voters are than it would be at their homes.
+// Only the voters at lost sites count as down, since others may just be between two leaders.
 func (l *Layout) AddedRisks() (risks []fleet.Risk) {
 	homes, now := l.config.WithSites(nil).Placement(), l.placement()
 	for _, g := range l.Groups {
+		for slot, s := range g.Slots {
+			now[g.Number].Seats[slot].Down = l.isLost(s.place())
+		}
 		if risk := homes.AddedRisk(now, g.Number); risk.Kind != 0 {
 			risks = append(risks, risk)
 		}

@@ -128,3 +128,10 @@ func TestThePlansOfTwoOutagesHaveDifferentNames(t *testing.T) {
 		t.Errorf("[take-over] the names are %s, %s and %s", first, second, restored)
 	}
 }
+
+func TestOnlyLostSitesAreSaidToAddARisk(t *testing.T) {
+	l := onHosts(t, eastAndWest, "v1@east v2@east v3@west v4@west v5@west").darken("w1", false)
+	if unmarked, marked := l.Warning(), l.without("w1").Warning(); unmarked != "" || !strings.Contains(marked, "stop with host w2") {
+		t.Errorf("it says %q, and once the host is lost, %q", unmarked, marked)
+	}
+}
