@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"flag"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -85,11 +86,21 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 		// Back again, on the disks that this tree has written, and then forward for good.
 		change(theirs, 0, 1, 2, 3, 4)
 		change(ours, 4, 3, 2, 1, 0)
+		// The folder of a host that will not hear of the finish, so that only its disk can tell the old build.
+		current, stale := f.Config, *f.Config
+		stale.Dir = f.EmptyDir()
+		g.must(os.CopyFS(filepath.Join(stale.Dir, "credentials"), os.DirFS(filepath.Join(current.Dir, "credentials"))))
+		for _, name := range []string{"fleet.toml", "routes.pub"} {
+			g.must(os.WriteFile(filepath.Join(stale.Dir, name), require.File(t, current.Dir, name), 0o600))
+		}
 		finishUpgrade(t, f)
+		out, _ := rig.CombinedOutput(exec.Command(theirs, "status", "--dir", current.Dir))
+		g.must(rig.Says(out, `unknown setting "feature_level"`))
 
 		g.voters[4].Term()
-		builds[4] = theirs
+		builds[4], f.Config = theirs, &stale
 		start(4)
+		f.Config = current
 		g.Await("it is too late to go back", func() error { return rig.Says(g.status(g.voters[4]).Reason, "newer") })
 		change(ours, 4)
 	})

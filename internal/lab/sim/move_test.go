@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -281,7 +282,8 @@ func TestNoSessionExpiresEarlyOrNeverByAMove(t *testing.T) {
 		f.Require("time stood still while it was frozen", long.Status == session.OK && long.TTL > 5*second && long.TTL <= 10*second)
 		f.Run(11 * second)
 		f.drainEvents()
-		f.Require("each has expired, with an event", len(f.clients.feed.events) == 41)
+		ofTheLoad := func(e expiry) bool { return !strings.HasPrefix(e.key, "{ue}") }
+		f.Require("each has expired, with an event", len(slices.DeleteFunc(slices.Clone(f.clients.feed.events), ofTheLoad)) == 41)
 	})
 }
 
