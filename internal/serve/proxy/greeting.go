@@ -33,7 +33,10 @@ const (
 	badName        = "ERR a client's name can have 256 bytes, and no spaces, line breaks or special characters"
 )
 
-func is(word []byte, name string) bool { return strings.EqualFold(string(word), name) }
+// is looks at the length first, since a word may be a value of a megabyte.
+func is(word []byte, name string) bool {
+	return len(word) == len(name) && strings.EqualFold(string(word), name)
+}
 
 // logIn takes a password. The proxy has no users, so any name will do.
 func (c *conn) logIn(password []byte) bool {
