@@ -13,7 +13,7 @@ while ($line = fgets(STDIN)) {
             $client->setOption(RedisCluster::OPT_SLAVE_FAILOVER, RedisCluster::FAILOVER_DISTRIBUTE_SLAVES);
         }
         $result = match ($verb) {
-            'hold' => $client->watch($args[0]),
+            'hold' => $client->watch($args[0]) ?: throw new Exception('it could not watch'),
             'read' => $client->get($args[0]),
             'commit' => json_encode($client->multi()->set(...$args)->exec()),
             default => $client->$verb(...$args),
