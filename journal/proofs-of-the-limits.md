@@ -71,7 +71,7 @@ Such a fleet has the same bytes as a new one. Test: `TestAFleetOfWhichNothingIsL
 ## A dead voter's clock
 
 In one run all five clocks are fast, a voter dies, and two followers' are corrected. In the other all five are right, a voter dies, and two followers' go slow. The leader sees the same in both, and in the second it must not stop the timers, since [two wrong clocks change nothing](../docs/internals/exactly-once.md#the-groups-date).
-The two runs do look alike, but the choice between them was wrong: [the timer is now late in both](bugs/a-dead-voters-clock-deleted-live-sessions.md).
+The two runs do look alike, but the choice between them was wrong: [the timer is now late in both](bugs/a-dead-voters-clock-deleted-live-sessions.md). A second reader (a model) has checked that no rule within the group is on time in one and never early in the other.
 
 ## Clocks that were ahead for minutes
 

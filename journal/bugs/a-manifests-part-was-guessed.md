@@ -9,6 +9,8 @@ A claimant's manifest from release 6 has a term and should not count, and a lear
 
 **Fix.** A learner's manifest has `joined`, and a term shows nothing. The like guess about an older build's trial is deleted too.
 
+The first case can no longer be staged, since a claimant of release 6 is not seated. So only the mutant shows that half.
+
 **Cost.** One field, which release 7 ignores. A learner of release 7 that is killed just after its seat, and then finds foreign files, is still refused until `muster replace`.
 
 **Tests.** `TestAVoterRejoinsThoughForeignFilesCameBeforeItCouldStoreItsSeat`, and `TestACopyOfAProcessThatIsNamedAtOnceStaysRefused` with the mutant that lets a term count.

@@ -34,3 +34,6 @@ In a witness the three go on saving, so a restart forks it. In a data group they
 A design in which a witness had to approve each vote and commit would mend the second half of that, and not the first. So `auto` stays the default, `fenced` is for those who accept it, and the README goes on saying that promise 4 is broken here.
 
 [A restart of a witness from three disks](../short-restart.md) would have mended the second case, and was rejected.
+
+**A third reader (a model) was asked to refute the argument for new addresses, so that it could become a limit.** It holds for a witness, but for a data group it is a policy and no proof. Under `fenced`, in the second run, the originals were never ready and gave no result, and the copies served after 65 s with nothing lost.
+One copy of a silent voter is seated by design, and is just as ambiguous. What remains against `fenced` is that the originals still elect and commit among themselves, unseen by any client. So the entry stays an open bug.

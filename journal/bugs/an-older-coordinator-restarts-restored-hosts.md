@@ -7,7 +7,8 @@ With all five hosts upgraded it latched.
 
 **Cause.** The two upgraded disks had the evidence, but a voter of release 6 coordinated the roll call, and lacks `quorumLacksACommit`.
 
-**Fix.** This build runs beside no voter of release 6: the floor is level 7, [as it was raised to 6 before](../one-release-back.md). Every coordinator that it can meet has the rule.
+**Fix.** This build runs beside no voter of release 6: the floor is level 7, [as it was raised to 6 before](../one-release-back.md).
+A second reader (a model) found that it still made promises to a coordinator of release 6, which founded an era on them, though nothing was lost in nine tries. A process now promises to no roll call that has one whose claim showed it to be outdated (`TestNobodyPromisesToAnOutdatedCoordinator`).
 What served only such peers is deleted: a parcel that no source vouches for, `Split.Unseen`, `Status.Markless`, the front end's refusals below level 7, and four tests of the level in the voter.
 A witness's invitation to send long tails and consumers stays, since a witness of release 7 may still be at level 6.
 

@@ -33,7 +33,7 @@ Now a follower names a credential from after the retirement, which the leader mu
 Both rules apply only once credentials have been retired, so no voter of `edbca18c` meets them. Test: `TestAHostThatJoinsRestoredOnesServesNothingOfTheirs`.
 
 **Rotation alone did not protect a fleet that an earlier release had parted,** though the changelog advised it: that is the fourth option above. `muster user retire` now makes the list. Doing so in every `upgrade --finish` would cost a rotation to fleets that never shared.
-Test: `TestHostsThatGoBackPastAPartingByTheLastReleaseAdmitNoClient`.
+Test: `TestHostsThatGoBackPastAPartingByRelease6AdmitNoClient`.
 
 **One `apply` that parted the witnesses and changed the password locked every healthy host out,** since each took itself for restored. Such a change now retires its own new credentials too. Test: `TestAnEditThatPartsTheWitnessesAndChangesThePasswordLocksNoHostOut`.
 

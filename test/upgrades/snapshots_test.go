@@ -200,7 +200,7 @@ func (f *older) partWitnesses() (ups []*daemon) {
 	return ups
 }
 
-func TestHostsThatGoBackPastAPartingByTheLastReleaseAdmitNoClient(t *testing.T) {
+func TestHostsThatGoBackPastAPartingByRelease6AdmitNoClient(t *testing.T) {
 	withFleetOf(t, rigtest.Release(t, rigtest.SixthRelease), "--groups 1 --witnesses-share-hosts "+onHosts, func(f *older) {
 		goBack, old := f.snapshotHosts(f.bootHosts()), []login{f.defaultLogin()}
 		hosts := slices.Concat(dataHosts, witnessHosts)

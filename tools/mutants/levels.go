@@ -5,6 +5,9 @@ var levelMutants = []mutant{
 	{"a new feature before every voter has it", "TestANewFeatureWaitsUntilEveryVoterHasIt", []edit{
 		{"protocol/voter/level.go", "level = min(level, seat.Voter.Level)", ""},
 	}},
+	{"floor: a promise is made to an outdated coordinator", "TestNobodyPromisesToAnOutdatedCoordinator", []edit{
+		{"protocol/voter/outdated.go", "return slices.Contains(e.outdatedKeys, p.Boot)", "return false"},
+	}},
 	{"an older build admitted after a new feature", "TestAnOlderBuildIsRefusedByAGroupOfTheNewestLevel", []edit{
 		{"protocol/voter/contest.go", "< l.usedLevel()", "< 0"},
 	}},

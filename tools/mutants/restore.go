@@ -9,7 +9,10 @@ var restoreMutants = []mutant{
 		{"store/session/restore.go", "counter: s.counter, ", ""},
 	}},
 	{"a closed group that serves", "TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut", []edit{
-		{"protocol/voter/level.go", "Closed && !r.ForRestore", "Closed && false"},
+		{"protocol/voter/level.go", "(!r.ForRestore ||", "(false ||"},
+	}},
+	{"restore: a group that is being loaded takes a parcel", "TestAGroupThatIsBeingRestoredTakesNoParcelOnceItsLoadingHasBegun", []edit{
+		{"protocol/voter/level.go", "r.BringsParcel && restore.Floor != 0", "false"},
 	}},
 	{"a restart that opens a closed group", "TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut", []edit{
 		{"store/session/restore.go", "Closed: d.Number() != 0", "Closed: d.Number() > 1"},

@@ -152,6 +152,7 @@ func (w *World) Send(p *Process, op *session.Op, limit time.Duration, then func(
 		c.id = op.ID
 	}
 	request := &voter.Request{Client: c, ForRestore: slices.Contains([]session.Kind{session.Load, session.Open, session.Stage, session.RaiseHorizon}, op.Kind)}
+	request.BringsParcel = op.Kind == session.Stage
 	request.Add(op)
 	if w.fleet != nil && isKeyed(op) {
 		request.Look, c.checkOwner = w.fleet.watchOwner(p, op)

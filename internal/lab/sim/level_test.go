@@ -223,3 +223,26 @@ func TestANewFeatureWorksWithAVoterDownAndAfterARollCall(t *testing.T) {
 		e.Restart()
 	})
 }
+
+func TestNobodyPromisesToAnOutdatedCoordinator(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		five := []*Process{a, b, c, d, e}
+		lift, surveys := seemOutdated(w, 0), onlyCoordinator(w, 0)
+		prepares := w.Catch(is[message.Prepare])
+		restartAll(five)
+		for _, p := range five[1:] {
+			w.Await("each has heard it claim", namesTheFloor(p))
+		}
+		w.Await("it calls the roll", func() bool { return len(prepares.Caught) > 0 })
+		notices := w.Catch(func(p Packet) bool { return is[message.PromiseNotice](p) && p.From.Slot != 0 })
+		prepares.Lift()
+		prepares.Release()
+		w.Throughout(5*second, "no other promises", func() bool { return len(notices.Caught) == 0 })
+		lift()
+		surveys.Lift()
+		notices.Lift()
+		restart(&five[0])
+		seated(w, five...)
+	})
+}

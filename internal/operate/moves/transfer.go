@@ -121,6 +121,9 @@ func (m *Mover) moveSome(ctx context.Context, t *transfer, known keyspace.Map) (
 			groups = m.Look(ctx, move.Source, move.Target)
 		}
 		defer func() { groups = nil }()
+		if groups[1].Restore.Closed { // it would refuse the parcel, and the restore could not be resumed beside a frozen move
+			return fmt.Errorf("group %d is closed for a restore", move.Target)
+		}
 		return m.order(ctx, groups, signed)
 	})
 }

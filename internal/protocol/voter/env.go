@@ -50,7 +50,9 @@ type env struct {
 	suspected []roster.Process // with no boot keys; see noteNewcomer
 
 	outdated outdatedPeer
-	clocks   clocks
+	// outdatedKeys are the boot keys of the latest such processes.
+	outdatedKeys []roster.BootKey
+	clocks       clocks
 
 	leftovers []witness.Ref // see [evidence.Takeover.Leftovers]
 	salvaged  salvaged

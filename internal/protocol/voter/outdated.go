@@ -2,16 +2,18 @@ package voter
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/timers"
 )
 
 // A process is outdated if it offers less than [session.FloorLevel]. It lacks rules on which this build relies, so the two
-// are never members of one roster. A leader refuses its claim, a claimant joins no roster that has it, and a roll call
-// that includes it gets no further than the recheck. Its storage is not outdated, and opens as any other does.
+// are never members of one roster. A leader refuses its claim, a claimant joins no roster that has it, nobody who has heard it claim
+// promises to a roll call that includes it, and any other such roll call gets no further than the recheck. Its storage is not outdated, and opens as any other does.
 
 // An outdatedPeer is the last such process that has been heard of. It decides only what the status says.
 type outdatedPeer struct {
@@ -28,6 +30,9 @@ func (o outdatedPeer) reason() string {
 func (e *env) refusesOutdated(others ...roster.Occupant) bool {
 	for _, o := range others {
 		if o.Level < session.FloorLevel && !o.IsAbsent() {
+			if !slices.Contains(e.outdatedKeys, o.Boot) {
+				e.outdatedKeys = directory.AppendBounded(e.outdatedKeys, o.Boot)
+			}
 			news := e.outdated.until.Over()
 			e.outdated = outdatedPeer{o.Slot, e.clock.SightingLasts()}
 			if news {
@@ -56,6 +61,8 @@ func (e *env) dropsAsOutdated(m message.Message) bool {
 		e.refusesOutdated(roster.Occupant{Process: m.From, Level: body.Level})
 	case *message.Answer: // only the answer to a recheck has a seal and a level
 		return body.Seal != roster.SealHash{} && e.refusesOutdated(roster.Occupant{Process: m.From, Level: body.Level})
+	case *message.Prepare: // its coordinator may be such a process, which would found an era on the promise
+		return slices.ContainsFunc(body.Present(), func(p roster.Process) bool { return slices.Contains(e.outdatedKeys, p.Boot) })
 	case *message.BeginEra:
 		return e.refusesOutdated(body.Voters.All()...)
 	case *message.Ruling: // an outdated leader does not say by which entry it refuses, so it may have been deposed

@@ -72,5 +72,6 @@ func Request(op *session.Op, done func(Receipt, *voter.Refusal)) *voter.Request 
 		done(Receipt{Stage: res.Stage, Staged: int(res.N)}, refusal)
 	})
 	request.ForRestore = op.Kind == session.Stage || op.Kind == session.Drop || op.Kind == session.Amend // a restore lets frozen moves finish
+	request.BringsParcel = op.Kind == session.Stage
 	return request
 }
