@@ -6,11 +6,11 @@
 
 **Cause.** A learner only had to store the entry that admitted it, which any snapshot has. Only a leader that was itself to be retired waited for more, and then only for a while.
 
-**Fix.** While the incumbent keeps up, it is retired only for a learner that does too. That replaces the leader's own wait.
+**Fix.** While the incumbent answers, it is retired only for a learner that keeps up, or has passed it. That replaces the leader's own wait.
 At first the learner had to be within a moment of the leader, and `TestALeaderThatIsReplacedDoesNotTradePlacesWithAnUnreachableVoter` failed: its learner's syncs take a second, so it is always that far behind. An allowance for its reported sync time failed too, since a new leader has no report. A learner may now trail by up to ten seconds, if that time is not growing.
 A tester of that (a model) had a narrow link carry one small snapshot after another, each as quickly as the last. Time in which a snapshot is sent no longer counts: `TestALearnerKeepsPaceOnlyIfItsLapsAreShortAndOfEntries`.
 `replace`, `rebalance`, `host remove` and `site return` all move a voter by this handoff, and the learner's status says what it waits for.
 
-**Cost.** Such a command times out while the new process is slower than the writes. If the incumbent stops or falls behind, the learner is seated as before.
+**Cost.** Such a command times out while the new process is slower than the writes. If the incumbent stops, the learner is seated as before.
 
 **Test.** `TestASoundVoterIsNotRetiredForALearnerThatIsFarBehind`.

@@ -15,6 +15,6 @@ A transfer that was given up waits until no other is being sent, so two that do 
 | give up all transfers at once | two rebuilds that each fit alone would never end |
 | hold log time while memory is short, in place of admitting renewals | expiry is what frees memory, so a crowded cgroup would stay full |
 
-**Cost.** A voter that is behind may need one more snapshot. A full store still refuses a write that brings a value, even if it has a TTL, so an owner that gets `OOM` must renew with `SESSION.TOUCH`.
+**Cost.** A voter that is behind may need more snapshots, and does not catch up while one does not fit beside the writes. A full store still refuses a write that brings a value, even if it has a TTL, so an owner that gets `OOM` must renew with `SESSION.TOUCH`.
 
 **Tests.** `TestALeaderThatIsShortOfMemoryLetsVotersThatAreBehindTakeTurns`, `TestNoWriteIsRefusedWhileThereIsSomethingToGiveUp` and `TestAVoterShortOfMemoryLetsNoSessionExpireThatIsBeingRenewed`.

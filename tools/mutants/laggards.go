@@ -8,7 +8,7 @@ var laggardMutants = []mutant{
 		{"protocol/voter/logwriter.go", "{ return ack.GetType() == pb.MsgAppResp }", "{ return false }"},
 	}},
 	{"laggards: a sound voter is retired for one that is behind", "TestASoundVoterIsNotRetiredForALearnerThatIsFarBehind", []edit{
-		{"protocol/voter/handoff.go", "(keepsPace || !incumbentKeepsUp)", "(keepsPace || true)"},
+		{"protocol/voter/handoff.go", "(keepsPace || !isBehindIncumbent)", "(keepsPace || !isBehindIncumbent || true)"},
 	}},
 	{"laggards: snapshots pass for keeping pace", "tuning/timers.TestALearnerKeepsPaceOnlyIfItsLapsAreShortAndOfEntries", []edit{
 		{"tuning/timers/handoff.go", "if needsSnapshot {", "if false {"},

@@ -65,6 +65,8 @@ func TestASoundVoterIsNotRetiredForALearnerThatIsFarBehind(t *testing.T) {
 			w.post(chunks.Caught[0].From, chunks.Caught[0].To, chunks.Caught[0].Message)
 			w.Await("it has stored that", func() bool { return next.look().Log != nil })
 			w.Throughout(2*w.Timing.Learner, "the sound voter stays", old.Seated)
+			old.StallDisk(second)
+			w.Throughout(2*second, "it stays through a slow sync", old.Seated)
 			appends.Lift()
 			seated(w, next)
 			old.Kill()

@@ -70,8 +70,8 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	dispensable := l.Roster.Shape().Commits(len(slices.DeleteFunc(healthy, inThisSlot)))
 	timer := l.timeLearner(seat, h, incumbentHealthy && !dispensable)
 	keepsPace := timer.KeepsPace(l.match(learner), l.Applied.Index, l.transfers.isDueTo(learner)) || l.keepsUp(learner)
-	incumbentKeepsUp := slices.ContainsFunc(l.Healthy(false), inThisSlot)
-	isReady := dispensable && l.match(learner) >= h.target && (keepsPace || !incumbentKeepsUp)
+	isBehindIncumbent := incumbentHealthy && l.match(learner) < l.match(l.Roster.Incarnation(seat.Voter))
+	isReady := dispensable && l.match(learner) >= h.target && (keepsPace || !isBehindIncumbent)
 	h.leaving = isReady || h.leaving && l.changing
 
 	retire := func() {
@@ -84,7 +84,7 @@ func (l *leader) driveLearner(seat *roster.Seat, h *handoff) {
 	case c.resigned || c.displaced && c.disconnected || timer.RanOut():
 		l.propose(roster.Abandon, seat.Learner, seat.Basis)
 	case !isReady:
-	case incumbentKeepsUp && l.storedFar() < l.far.stored: // or only its retired disk would fit the records
+	case incumbentHealthy && l.storedFar() < l.far.stored: // or only its retired disk would fit the records
 	case inThisSlot(l.me):
 		timer.Succeed(func() { l.succession.StepAside("it is to be retired") }, retire)
 	default:

@@ -9,23 +9,23 @@ func (v *Voter) Relieve() bool {
 	if m == nil {
 		return false
 	}
-	if m.shedEntries() > m.cfg.Limits.Retained {
+	if m.shedEntries(m.cfg.Limits.Retained) {
 		return true
 	}
 	postponed := m.transfers.postponeOne()
 	if postponed {
-		m.shedEntries()
+		m.shedEntries(0)
 	}
 	return postponed
 }
 
-// shedEntries keeps only the entries that follow a transfer's snapshot, or that a voter which keeps up may need.
-func (m *member) shedEntries() (freed int64) {
+// shedEntries keeps only the entries that follow a transfer's snapshot, or that a voter which keeps up may need, if the rest is over some bytes.
+func (m *member) shedEntries(least int64) bool {
 	needed := m.retention.RecentIndex()
 	for _, t := range m.transfers.active {
 		needed = min(needed, t.index)
 	}
-	cut, freed := m.retention.Shed(needed)
+	cut := m.retention.Shed(needed, least)
 	m.dropEntries(cut)
-	return freed
+	return cut != 0
 }

@@ -83,12 +83,18 @@ func (r *Retention) Cut(cfg *Config, now time.Duration, needed uint64, snapshotB
 	return cut
 }
 
-// Shed is Cut for a voter that is short of memory, which keeps only the entries after the index needed. It also returns the size of the rest.
-func (r *Retention) Shed(needed uint64) (cut uint64, freed int64) {
-	for ; len(r.points) > 1 && r.points[0].index <= needed; r.points = r.points[1:] {
-		cut, freed = r.points[0].index, freed+r.points[1].applied-r.points[0].applied
+// Shed is Cut for a voter that is short of memory, which keeps only the entries after the index needed.
+// It drops none unless that frees more than some bytes, since a follower that is storing a snapshot would then need another.
+func (r *Retention) Shed(needed uint64, least int64) (cut uint64) {
+	n := 0
+	for n+1 < len(r.points) && r.points[n+1].index <= needed {
+		n++
 	}
-	return cut, freed
+	if n == 0 || r.points[n].applied-r.points[0].applied <= least {
+		return 0
+	}
+	r.points = r.points[n:]
+	return r.points[0].index
 }
 
 // manySyncs is far more than it takes to store a snapshot.
