@@ -187,10 +187,11 @@ func TestALeaderIsNotReplacedWhileItAnswersAHeavyRequest(t *testing.T) {
 		a, b, c, d, e := serving(w)
 		writeSteadily(w, 2*second, a, b, c, d, e)
 		w.Run(second)
-		heavy := &voter.Request{Client: noClient{}, Heavy: true}
-		heavy.Add(new(get("large")))
+		isAnswering := false
+		heavy := voter.NewRequest(new(get("large")), func(*session.Result, *voter.Refusal) { isAnswering = true })
+		heavy.Heavy = true
 		a.input(func(now time.Duration) { a.voter.Submit(now, heavy) })
-		w.Run(2 * w.Timing.Pace)
+		w.Await("it begins to answer", func() bool { return isAnswering })
 		before := elections(w)
 		a.Pause()
 		w.Run(300 * ms)
