@@ -5,7 +5,7 @@ var laggardMutants = []mutant{
 		{"protocol/voter/logwriter.go", "w.next.await(response)", "w.next.acks = append(w.next.acks, response)"},
 	}},
 	{"laggards: a snapshot is acknowledged after the next has come", "TestAVoterThatStoresASnapshotSlowlyIsNotSentThemForEver", []edit{
-		{"protocol/voter/logwriter.go", "{ return ack.GetType() == pb.MsgAppResp }", "{ return false }"},
+		{"protocol/voter/member.go", "c.Last && m.writer.owesAcknowledgement()", "false"},
 	}},
 	{"laggards: a sound voter is retired for one that is behind", "TestASoundVoterIsNotRetiredForALearnerThatIsFarBehind", []edit{
 		{"protocol/voter/handoff.go", "(keepsPace || !isBehindIncumbent)", "(keepsPace || !isBehindIncumbent || true)"},

@@ -123,14 +123,7 @@ func (w *logWriter) checkpointDue(pruned bool) bool {
 
 // reset makes the next write start the log afresh, from a snapshot of the replica. That is one file,
 // with no reply segments, until the next checkpoint. Each segment costs syncs, and nothing is acknowledged meanwhile.
-//
-// What was still to be acknowledged no longer is. The leader would go on from there, where it has no entries now, and so send another snapshot.
 func (w *logWriter) reset() {
-	isAppend := func(ack *pb.Message) bool { return ack.GetType() == pb.MsgAppResp }
-	w.next.acks = slices.DeleteFunc(w.next.acks, isAppend)
-	if w.writing != nil {
-		w.writing.acks = slices.DeleteFunc(w.writing.acks, isAppend)
-	}
 	if w.next.view != nil {
 		w.next.view.Close()
 	}
@@ -307,6 +300,11 @@ func (w *logWriter) written(batch *write) {
 
 // isBusy reports whether something that has been stored is not yet durable.
 func (w *logWriter) isBusy() bool { return w.next.dirty || w.writing != nil }
+
+// owesAcknowledgement reports whether some answer waits for the disk.
+func (w *logWriter) owesAcknowledgement() bool {
+	return len(w.next.acks) > 0 || w.writing != nil && len(w.writing.acks) > 0
+}
 
 // installing reports whether the log on disk has yet to be replaced by a snapshot.
 func (w *logWriter) installing() bool {
