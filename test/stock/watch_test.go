@@ -102,8 +102,13 @@ func TestNoLibraryLosesAnUpdateUnderItsWatch(t *testing.T) {
 			watchers[name] = w
 		}
 	}
-	for fault, cause := range map[string]func(){"deposed": func() { depose(f, voters) }, "restarted": func() { f.Leader(voters...).Restart() }} {
+	restart := func() {
+		leader := f.Leader(voters...)
+		voters[leader.Slot] = leader.Restart()
+	}
+	for fault, cause := range map[string]func(){"deposed": func() { depose(f, voters) }, "restarted": restart} {
 		for faultAt := range 2 {
+			f.AwaitReady(voters...)
 			var attempts []*attempt
 			for name, w := range watchers {
 				do("set", name, "read")
