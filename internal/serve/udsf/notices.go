@@ -109,8 +109,8 @@ func (s *storage) noticesOfChanges(ctx context.Context, events []event) (notices
 // subscribersTo returns, by key, the subscriptions that may want some of the events. It makes one lookup for each record, since
 // a search for several would ask every group, and for a user with prefixes it would look at every session there.
 //
-// A subscription may pass between naming a record and naming none. Those that name none are read before and after the others,
-// which finds one that passes once. The settings are written between any two passes, so then all is read again.
+// A subscription may pass between naming a record and naming none. If any of the storage's has, those that name none are read before and
+// after the others, which finds one that passes once. The settings are written between any two passes, so then all is read again.
 func (s *storage) subscribersTo(ctx context.Context, events []event) (map[string]subscription, error) {
 	keys := make([]string, len(events))
 	for i, e := range events {
@@ -118,6 +118,19 @@ func (s *storage) subscribersTo(ctx context.Context, events []event) (map[string
 	}
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
+	if !s.hasPassed.Load() { // then one round of lookups will do
+		found := map[string]client.Session[[]byte]{}
+		if err := s.lookUpSubscriptions(ctx, append(keys, everyRecord), found); err != nil {
+			return nil, err
+		}
+		after, err := s.settings(ctx)
+		if err != nil {
+			return nil, err
+		} else if !after.Value.Passed {
+			return s.decodeSubscriptions(found, after.Value.Gap), nil
+		}
+		s.hasPassed.Store(true)
+	}
 	before, err := s.settings(ctx)
 	for err == nil {
 		found := map[string]client.Session[[]byte]{}

@@ -32,6 +32,8 @@ type settings struct {
 	Retired string    `json:"retired"`
 	// Opening means that some groups may have the consumer, though the state is closed. It is opened in all before it is retired.
 	Opening bool `json:"opening,omitempty"`
+	// Passed is set before any subscription passes between naming records and naming none. See subscribersTo.
+	Passed bool `json:"passed,omitempty"`
 	// Gap is drawn anew whenever that feed has missed events. See subscription.after.
 	Gap string `json:"gap,omitempty"`
 }

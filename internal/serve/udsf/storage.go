@@ -47,6 +47,7 @@ type storage struct {
 	lanes        atomic.Int64
 	readAfter    atomic.Uint64 // the losses that had been found when the settings were last checked
 	copiedAt     atomic.Value  // the feedStage at which this gateway last wrote every copy
+	hasPassed    atomic.Bool   // the settings have been seen with Passed
 	mending      singleflight.Group
 }
 

@@ -168,7 +168,7 @@ func (q *request) subscriptionChange(old *item, text []byte) (c change, _ error)
 		err = q.awaitPending(former, s)
 	}
 	if err == nil && former != nil && (len(former.since) == 0) != (len(s.since) == 0) { // see subscribersTo
-		err = q.editSettings(q.ctx, func(*settings) {})
+		err = q.editSettings(q.ctx, func(v *settings) { v.Passed = true })
 	}
 	if err != nil {
 		return c, notWritten(err)
