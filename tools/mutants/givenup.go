@@ -54,7 +54,10 @@ var givenUpMutants = []mutant{
 	{"a group makes a record at a witness that was given up", "TestAGroupMakesNoRecordAtAWitnessThatWasGivenUp", []edit{
 		{"protocol/voter/relist.go", "if reply.Op == witness.Read && !evidence", "if false && !evidence"},
 	}},
+	{"a witness is given up though it would not wait for the first zone", "operate/sites.TestAWitnessThatWouldNotWaitForTheFirstZoneIsNotGivenUp", []edit{
+		{"operate/sites/takeover.go", "l.checkHeldBack(g); err != nil", "l.checkHeldBack(g); false"},
+	}},
 	{"a zone is given up though it has begun an era", "operate/sites.TestAZoneThatHasBegunAnEraIsNotGivenUp", []edit{
-		{"operate/sites/takeover.go", "return t.checkOwners(l, g, part.Survey.Owners)", "return nil"},
+		{"operate/sites/takeover.go", "return t.checkOwners(g, part.Survey)", "return nil"},
 	}},
 }

@@ -145,10 +145,13 @@ func (t *TakeOver) checkWitness(l *Layout, part *rescue.GroupPlan) error {
 			"Bring a lost site back, or see `muster recover --all`. After that, run this again", g))
 	case len(part.Survey.Alive) > 0:
 		return fmt.Errorf("a voter of %v still runs at %s: switch %s off", g, part.Survey.Alive[0].DirectAddr(), l.Crossing.Second)
-	case t == nil:
+	}
+	if err := l.checkHeldBack(g); err != nil {
+		return err
+	} else if t == nil {
 		return errUnconfirmed
 	}
-	return t.checkOwners(l, g, part.Survey.Owners)
+	return t.checkOwners(g, part.Survey)
 }
 
 // checkGroup returns an error unless the terms cover a data group's part of a plan. It is a [couldLose] if no terms would.

@@ -99,6 +99,7 @@ func TestOnlyAConfirmedLossOfTheSecondZoneDeletesRecords(t *testing.T) {
 		l, _ := stopped(t, zone)
 		w := l.Groups[0]
 		part := &rescue.GroupPlan{Finding: rescue.Finding{Group: &admin.Group{Number: w.Number}, Survey: new(orders.Plan)}}
+		part.Survey.Slots[0].Condition = evidence.Current
 		if (terms.checkWitness(l, part) == nil) != terms.Forgets || (*TakeOver)(nil).checkWitness(l, part) == nil {
 			t.Errorf("[records] without %s, the plan's check gave %v", zone, terms.checkWitness(l, part))
 		}
