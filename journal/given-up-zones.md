@@ -30,6 +30,7 @@ No rule can do without a limit. To the west, an east that is wholly restored loo
 - **A claimant obeys no era that its log has given up.** Otherwise the old leader refuses the new witness's disks, or with `superseded_storage = "rebuild"` takes them back, and they count as its eastern voters.
   It shows its stored roster to that era's members, which then do as they would for a running era.
 - **A serving group makes no record at a witness that hears nothing of the east.** Seed 425 of the new random runs found that one did, when the link was mended before the old witness had given way. That record looked like a take-over in the west, so both witnesses latched.
+- **An empty disk does not count until a group has served beside it,** nor any on a host that is marked lost. [A second tester](bugs/heirs-brought-a-zone-that-was-given-up-back.md) showed that the west can seat one alone.
 
 The count travels in a field that the reply to a Read did not use, so no feature level is needed. The rule holds once the witness's leader and the founder have been upgraded.
 

@@ -5,7 +5,8 @@
  * anybody again. A log is the set of its writes. COMMANDS bounds the runs of `site lose` between two runs of `site return`.
  *
  * Up to DATA_COPIES of the group's eastern disks, and WITNESS_COPIES of the witness's, may be cloned or restored. Such a disk is
- * of the first era, knows of no command, and may reach the west while the true ones are cut off from it. */
+ * of the first era, knows of no command, and may reach the west while the true ones are cut off from it.
+ * With EMPTY_DISKS, the west's witness may also seat empty processes in its eastern slots, as heirs or on new disks. */
 
 #ifndef EAST
 #define EAST 2
@@ -27,6 +28,10 @@
 #define WITNESS_COPIES 0
 #endif
 
+#ifndef EMPTY_DISKS
+#define EMPTY_DISKS 0
+#endif
+
 #include "common.pml"
 
 #define FIRST     0  /* the era and the record that were there at first */
@@ -45,6 +50,7 @@ byte eastern = FIRST;  /* the era that the eastern voters are in */
 bool protected = true; /* what `status` says */
 
 byte data_copies, witness_copies;
+byte empty_disks;      /* those that the first witness has seated in the east, and that have yet to be vouched for */
 bool cut;              /* between the west and the witness's true eastern voters */
 bool given_up;         /* their disks have the founding that gave the west up */
 bool saw_take;         /* one of them has stored REVIVED's Take */
@@ -106,6 +112,12 @@ inline found(n, from, record_) {
 #define OBEYS false
 #endif
 
+#ifdef EMPTY_DISKS_COUNT
+#define OLD_WITNESS_VOTERS (witness_copies + empty_disks)
+#else
+#define OLD_WITNESS_VOTERS witness_copies
+#endif
+
 inline revive() {
 	printf("the west and %d copies call the roll\n", data_copies);
 	x = far | rec[FIRST].end; found(REVIVED, x, FIRST)
@@ -119,12 +131,17 @@ inline step() {
 	:: e == eastern && !era[TOOK_OVER].runs && !era[REVIVED].runs -> far = E.log; printf("a western voter stores the log\n")
 	:: E.runs && OWNS ->
 		R.base = R.base | (E.alone -> E.commit : E.commit & far); R.end = R.end | E.log;
+		if
+		:: E.record == FIRST -> empty_disks = 0  /* they are true eastern voters from now on */
+		:: else
+		fi;
 		shown = shown | E.commit; printf("era %d gets a receipt, and answers\n", e)
 
 	:: data_copies < DATA_COPIES -> data_copies++; printf("an eastern disk of the group is copied\n")
 	:: witness_copies < WITNESS_COPIES -> witness_copies++; printf("an eastern disk of the witness is copied\n")
+	:: empty_disks < EMPTY_DISKS -> empty_disks++; printf("the first witness seats an empty disk in the east\n")
 	:: DATA_COPIES > 0 -> cut = !cut; printf("the link is cut or mended\n")
-	:: MAY_REVIVE && HEARS_THE_EAST(data_copies, witness_copies) -> revive()
+	:: MAY_REVIVE && HEARS_THE_EAST(data_copies, OLD_WITNESS_VOTERS) -> revive()
 	:: MAY_REVIVE && !cut && !given_up && HEARS_THE_EAST(data_copies, EAST) -> saw_take = true; revive()
 	:: DATA_COPIES > 0 && given_up && !cut && OBEYS ->
 		given_up = false; printf("the new witness restarts, and its disks obey the old leader\n");

@@ -27,6 +27,18 @@ var givenUpMutants = []mutant{
 	{"a founder does not wait for the first zone", "TestAFounderWaitsUntilTheFirstZoneHasStoredItsTake", []edit{
 		{"protocol/evidence/takeover.go", "if t.Automatic && ", "if false && "},
 	}},
+	{"an empty disk that takes a seat speaks for the first zone", "TestEmptyDisksDoNotReviveAZoneThatWasGivenUp", []edit{
+		{"protocol/voter/contest.go", "= l.admitsUnvouched(c, seat)", "= false"},
+	}},
+	{"an empty disk that answers a roll call speaks for the first zone", "TestEmptyDisksDoNotReviveAZoneThatWasGivenUp", []edit{
+		{firstZoneFile, "c != nil && !policy.NeedsRecords", "false && c != nil"},
+	}},
+	{"an empty disk speaks for the first zone once it has restarted", "TestEmptyDisksDoNotReviveAZoneThatWasGivenUp", []edit{
+		{"protocol/roster/places.go", "hasItsDisk && p.SpeaksForFirstZone(seat.Successor())", "hasItsDisk"},
+	}},
+	{"a rebuilt disk never speaks for the first zone", "TestRebuiltDisksSpeakForTheFirstZoneOnceAGroupHasHadAReceipt", []edit{
+		{"protocol/voter/progress.go", "Vouched: l.mayVouch()", "Vouched: false"},
+	}},
 	{"a witness counts voters that lack a Take", "TestAFounderWaitsUntilTheFirstZoneHasStoredItsTake", []edit{
 		{"protocol/voter/firstzone.go", "l.healthyVoters(seen)", "l.healthyVoters(min(seen, 0))"},
 	}},

@@ -22,7 +22,7 @@ func (c *Config) RollCallPlaces(group int) roster.Places {
 	isThere := func(addr string) bool { zone := c.HostAt(addr).Zone; return zone != "" && zone != x.Second }
 	for _, addrs := range inService { // an operator who marks them all lost has told the second zone to go on
 		if slices.ContainsFunc(addrs, isThere) {
-			places.InFirstZone = func(p roster.Process) bool { return isThere(p.Addr) }
+			places.InFirstZone = func(p roster.Process) bool { return isThere(p.Addr) && !c.IsLost(HostOf(p.Addr)) }
 		}
 	}
 	return places

@@ -21,6 +21,11 @@ func TestAWitnessCountsTheFirstZoneUntilThatIsMarkedLost(t *testing.T) {
 	if c.WithSites(Sites{x.First: Lost}).RollCallPlaces(w).InFirstZone != nil {
 		t.Error("it waits for a zone that is marked lost")
 	}
+	for _, addr := range c.row(w) {
+		if c.WithSites(Sites{HostOf(addr): Lost}).RollCallPlaces(w).InFirstZone(roster.Process{Addr: addr}) {
+			t.Errorf("%s speaks for the first zone though its host is marked lost", addr)
+		}
+	}
 	if placedOn(3, zonedHosts(10, 3), 10).RollCallPlaces(w).InFirstZone != nil {
 		t.Error("it waits for one of three zones")
 	}

@@ -111,7 +111,8 @@ func groupProblem(c *admin.Client, g *admin.Group, witnesses ...*admin.Group) ad
 		p.Many = admin.Remedy{What: "groups send their clients where they are not served", Advice: "If it lasts, check where the voters' names lead. For one group's details:", Command: c.Command("status", "--group G")}
 	case g.Health == admin.Unavailable && doubts(g, evidence.FirstZoneSilent):
 		p.What, p.Evidence, p.Command = "it has lost its majority, and may not restart without the first zone", g.Evidence(), ""
-		p.Advice = "Start that zone's hosts on their latest disks, the witnesses' too, and let the zones reach each other. To go on without that zone or those hosts, run `muster site lose`."
+		p.Advice = "Start that zone's hosts on their latest disks, the witnesses' too, and let the zones reach each other. To go on without that zone or those hosts, run `muster site lose`. " +
+			"If the witnesses' disks there are gone, and the second zone has not been given up, run `muster recover --all`."
 		return p.OrMany("groups may not restart without the first zone")
 	case g.Health == admin.Unavailable && g.Answers():
 		p.What = "it has no leader"

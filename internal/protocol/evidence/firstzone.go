@@ -44,3 +44,12 @@ func (v *Verdict) doubtFirstZone(s *Survey, best *roster.Roster, inFirstZone fun
 		}
 	}
 }
+
+// markUnvouched keeps a witness's roll call from turning an empty disk into one that speaks for the first zone.
+func (v *Verdict) markUnvouched(best *roster.Roster, policy Policy) {
+	for slot, c := range v.Chosen {
+		if c != nil && !policy.NeedsRecords {
+			c.Unvouched = policy.Places.IsUnvouched(c.Process, &best.Seats[slot], c.Condition == Current)
+		}
+	}
+}

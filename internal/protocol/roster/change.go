@@ -40,6 +40,8 @@ type Change struct {
 	// Reached is, in a Progress, each seat's Reached. A leader proposes one change
 	// at a time, so the voters are still those that it was looking at.
 	Reached BySlot[uint64] `json:"reached,omitzero"`
+	// Vouched, in a Progress, means that a group has had a receipt since the last of those voters was seated.
+	Vouched bool `json:"vouched,omitzero"`
 	// Record is what a step of the list is about.
 	Record witness.Ref `json:"record,omitzero"`
 	// Records are, in an Enrol, the group's first, and TailKey is the key for their tails.
@@ -73,6 +75,7 @@ func (r *Roster) Apply(index uint64, c Change) bool {
 		// An older build finds that this step has no effect. So it must leave the versions and Raft alone.
 		for slot, reached := range c.Reached[:r.Slots()] {
 			r.Seats[slot].Reached = max(r.Seats[slot].Reached, reached)
+			r.Seats[slot].Voter.Unvouched = r.Seats[slot].Voter.Unvouched && !c.Vouched
 		}
 		return false
 	}

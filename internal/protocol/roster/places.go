@@ -7,3 +7,15 @@ type Places struct {
 	// InService reports whether a process's address is one of its slot's homes or its heir's, on a host that is not marked lost.
 	InService func(Process) bool
 }
+
+// SpeaksForFirstZone reports whether a witness's voter would know if the second zone had been given up.
+func (p Places) SpeaksForFirstZone(o Occupant) bool {
+	return p.InFirstZone != nil && p.InFirstZone(o.Process) && !o.Unvouched
+}
+
+// IsUnvouched reports whether a process that takes a witness's seat with no operator's order would be in the first zone, and not
+// on the disk of one that spoke for it. The second zone can seat such a process alone, and it knows nothing of `site lose`.
+// So it counts only once a group has had a receipt, which no witness that has been given up is asked for.
+func (p Places) IsUnvouched(heir Process, seat *Seat, hasItsDisk bool) bool {
+	return p.InFirstZone != nil && p.InFirstZone(heir) && !(hasItsDisk && p.SpeaksForFirstZone(seat.Successor()))
+}

@@ -19,6 +19,9 @@ type Occupant struct {
 	Seal       SealHash `json:"seal"`
 	// Level is its build's feature level (which kinds of entry it can apply), or 0 if that is not known.
 	Level int `json:"level,omitzero"`
+	// Unvouched marks a witness's process that does not yet speak for the first of two zones. See [Places.IsUnvouched].
+	// An older build does not keep it.
+	Unvouched bool `json:"unvouched,omitzero"`
 }
 
 // Exists reports whether the place is taken. Generations start at 1.

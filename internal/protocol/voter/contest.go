@@ -236,6 +236,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 		return nil // or a process that keeps retaking the slot would void the operator's order each time
 	case !seat.Learner.Exists() && (c.basis == roster.Replacement || l.departed(seat.Voter) ||
 		c.timer.IncumbentIsSilent(c.basis, c.stage == resealing)):
+		c.claimant.Unvouched = l.admitsUnvouched(c, seat)
 		l.propose(roster.Admit, c.claimant, c.basis)
 	case c.nextChallenge.Over():
 		c.nextChallenge = l.clock.NextRetry()

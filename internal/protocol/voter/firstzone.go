@@ -20,18 +20,28 @@ type ownersSighting struct {
 // countFirstZone completes the reply to a Read. It counts the voters in the first zone that answer, and that have
 // stored each Take which the reply shows. So an operator who later gives the second zone up finds those in their logs.
 func (l *leader) countFirstZone(group int, reply *witness.Reply) {
-	inFirstZone := l.cfg.Places.InFirstZone
-	if inFirstZone == nil {
+	if l.cfg.Places.InFirstZone == nil {
 		return
 	}
 	seen := l.sightOwners(group, reply.Records)
 	var voters uint64
 	for _, i := range l.healthyVoters(seen) {
-		if inFirstZone(l.Roster.Seats[i.Slot].Voter.Process) {
+		if l.cfg.Places.SpeaksForFirstZone(l.Roster.Seats[i.Slot].Voter) {
 			voters++
 		}
 	}
 	reply.SetFirstZone(voters)
+}
+
+// admitsUnvouched reports whether a contest's claimant is to be marked so.
+func (l *leader) admitsUnvouched(c *contest, seat *roster.Seat) bool {
+	return witness.Is(l.cfg.Group) && c.basis != roster.Replacement && l.cfg.Places.IsUnvouched(c.claimant.Process, seat, c.basis == roster.Restart)
+}
+
+// mayVouch reports whether some voter is unvouched, and a group has had a receipt since the last was seated.
+func (l *leader) mayVouch() bool {
+	return slices.ContainsFunc(l.Roster.Seats.All(), func(s roster.Seat) bool { return s.Voter.Unvouched }) &&
+		l.progress.lastReceipt >= l.Roster.LastChange().Index
 }
 
 // sightOwners returns an index by which the records had these owners. It stays the same while they do, so a slow disk can reach it.

@@ -147,6 +147,9 @@ func (c *recordCall) Done(*Request, *Refusal) {
 	}
 	if c.reply.Op == witness.Note && c.reply.Status == witness.OK {
 		c.keeper.receipts.See(c.clock, c.group)
+		if l := c.voter.leader(); l != nil {
+			l.progress.lastReceipt = l.Applied.Index
+		}
 	} else if c.reply.Op == witness.Read {
 		c.reply.Quiet = c.quiet()
 		if ago, seen := c.keeper.relayed.Ago(c.clock, c.group); seen {

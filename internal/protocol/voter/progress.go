@@ -15,7 +15,9 @@ type progress struct {
 	unrecorded bool
 	// lastWrite is an index at or after the latest write. Nothing later is recorded, so an idle group logs nothing.
 	lastWrite uint64
-	next      timers.Timer
+	// lastReceipt is, in a witness, the index that it had applied when it last gave one.
+	lastReceipt uint64
+	next        timers.Timer
 }
 
 // recordProgress logs each voter's progress now and then, if there is news. Call it after everything else
@@ -30,8 +32,8 @@ func (l *leader) recordProgress() {
 		p.unrecorded = false
 		p.lastWrite, _ = l.entries.LastIndex()
 	}
-	news := false
-	change := roster.Change{Step: roster.Progress, Proposer: l.me.RaftID()}
+	change := roster.Change{Step: roster.Progress, Proposer: l.me.RaftID(), Vouched: l.mayVouch()}
+	news := change.Vouched
 	for slot := range l.Roster.Seats.All() {
 		// An entry that is not committed may yet be cut from an honest log.
 		change.Reached[slot] = min(l.match(l.Roster.VoterOf(slot)), l.Applied.Index, p.lastWrite)
