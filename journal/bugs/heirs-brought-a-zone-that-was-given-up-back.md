@@ -19,6 +19,6 @@ Two other designs were rejected by reading.
 - The leader could refuse to seat the process. A roll call would still seat it, and the witness would go without a voter that it could have had.
 - The other voter in the first zone could vouch, as the tester suggested. One restored disk of the witness's would then count twice, beside an heir.
 
-**Cost.** If both of a witness's disks in the first zone are replaced while its groups are stopped, those wait for `muster recover --all`. To the second zone, that looks just like the bug.
+**Cost.** If both of a witness's disks in the first zone are replaced while its groups are stopped, those wait until an operator has recovered one with `muster recover --group`. To the second zone, that looks just like the bug.
 
 **Tests.** `TestEmptyDisksDoNotReviveAZoneThatWasGivenUp`, `TestRebuiltDisksSpeakForTheFirstZoneOnceAGroupHasHadAReceipt`, `TestAWitnessCountsTheFirstZoneUntilThatIsMarkedLost`, and `spec/twosites.pml` with `EMPTY_DISKS`.

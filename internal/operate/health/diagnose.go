@@ -112,7 +112,7 @@ func groupProblem(c *admin.Client, g *admin.Group, witnesses ...*admin.Group) ad
 	case g.Health == admin.Unavailable && doubts(g, evidence.FirstZoneSilent):
 		p.What, p.Evidence, p.Command = "it has lost its majority, and may not restart without the first zone", g.Evidence(), ""
 		p.Advice = "Start that zone's hosts on their latest disks, the witnesses' too, and let the zones reach each other. To go on without that zone or those hosts, run `muster site lose`. " +
-			"If the witnesses' disks there are gone, and the second zone has not been given up, run `muster recover --all`."
+			"If the witnesses' disks there are gone, and the second zone has not been given up, run `muster recover --group` for one group. The others then follow."
 		return p.OrMany("groups may not restart without the first zone")
 	case g.Health == admin.Unavailable && g.Answers():
 		p.What = "it has no leader"
