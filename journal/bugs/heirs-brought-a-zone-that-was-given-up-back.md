@@ -21,4 +21,7 @@ Two other designs were rejected by reading.
 
 **Cost.** If both of a witness's disks in the first zone are replaced while its groups are stopped, those wait until an operator has recovered one with `muster recover --group`. To the second zone, that looks just like the bug.
 
+**Still open.** A witness's host that was off during the take-over, and that the second zone does not know to be lost, is as good as a restored one. Nothing that the second zone can reach has heard of the command.
+Only refusing `site lose` while that host is off would prevent it, which would make one dark host stop every take-over. That was not built.
+
 **Tests.** `TestEmptyDisksDoNotReviveAZoneThatWasGivenUp`, `TestRebuiltDisksSpeakForTheFirstZoneOnceAGroupHasHadAReceipt`, `TestAWitnessCountsTheFirstZoneUntilThatIsMarkedLost`, and `spec/twosites.pml` with `EMPTY_DISKS`.

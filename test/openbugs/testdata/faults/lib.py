@@ -327,9 +327,9 @@ def missing(voters, keys, seconds=20):
     return sum(call(voters, "GET", k) is None for k in keys)
 
 class Hosts(Fleet):
-    """The default layout on five hosts, each with its own folder and `muster up`. The witnesses share them."""
+    """The default layout on five hosts, or one for each of some zones, each with its own folder and `muster up`. The witnesses share them."""
     def __init__(self, groups=2, zones=None):
-        self.names, self.up = [f"10.9.0.{i}" for i in range(1, 6)], {}
+        self.names, self.up = [f"10.9.0.{i}" for i in range(1, len(zones or range(5)) + 1)], {}
         self.network()
         muster("init", "--witnesses-share-hosts", "--groups", groups, "--hosts", ",".join(map("@".join, zip(self.names, zones)) if zones else self.names),
                "--client-tls", "off", "--client-password", "off", check=True)
