@@ -89,8 +89,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) || len(plan.Forks()) > 0 || plan.GivesUpCopies() && !c.GiveUpCopies {
-		recovery.Salvages(files).PrintUnproved(printer(), client.Config)
-		return c.propose(client, plan)
+		return c.propose(client, plan, files)
 	}
 	if err := recovery.Recover(bounded, client, plan, files...); err != nil {
 		return err
@@ -213,8 +212,11 @@ func (c *recoverCmd) plan(ctx context.Context, client *admin.Client, files recov
 }
 
 // propose shows a plan, and the command that would carry it out.
-func (c *recoverCmd) propose(client *admin.Client, plan *rescue.Plan) error {
+func (c *recoverCmd) propose(client *admin.Client, plan *rescue.Plan, files recovery.Salvages) error {
 	recovery.PrintPlan(printer(), plan)
+	if len(plan.Saved) > 0 { // a plan for witnesses reads no file
+		files.PrintUnproved(printer(), client.Config)
+	}
 	flags := c.which()
 	if c.Witness != nil {
 		flags = fmt.Sprint("--witness ", *c.Witness)
