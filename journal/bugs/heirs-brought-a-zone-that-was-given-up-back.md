@@ -23,5 +23,6 @@ Two other designs were rejected by reading.
 
 **Still open.** A witness's host that was off during the take-over, and that the second zone does not know to be lost, is as good as a restored one. Nothing that the second zone can reach has heard of the command.
 Only refusing `site lose` while that host is off would prevent it, which would make one dark host stop every take-over. That was not built.
+By reading, a data host that is restored to a time when the first zone's other two were marked lost waits for neither. One restored disk of the witness's is then enough beside it.
 
 **Tests.** `TestEmptyDisksDoNotReviveAZoneThatWasGivenUp`, `TestRebuiltDisksSpeakForTheFirstZoneOnceAGroupHasHadAReceipt`, `TestAWitnessCountsTheFirstZoneUntilThatIsMarkedLost`, and `spec/twosites.pml` with `EMPTY_DISKS`.
