@@ -94,6 +94,15 @@ type feed struct {
 	failed       bool   // a function of the consumer has, so its error is none of the fleet's
 	acknowledged string // the last cursor
 	pageSize     int
+	ownProgress  atomic.Int64
+}
+
+// progress is the clock of whatever this feed's page waits for. A concurrent reader's other groups say nothing of that.
+func (f *feed) progress() *atomic.Int64 {
+	if f.concurrent {
+		return &f.ownProgress
+	}
+	return &f.progressed
 }
 
 // A page that takes too long goes to another process as well. So pages begin small, and grow only while they are handled quickly.
@@ -208,7 +217,7 @@ func (f *feed) giveSignsOfLife(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	first := time.AfterFunc(signEvery, func() {
 		for ctx.Err() == nil {
-			if f.family == allExpiries || clock()-time.Duration(f.progressed.Load()) < longestHandling {
+			if f.family == allExpiries || clock()-time.Duration(f.progress().Load()) < longestHandling {
 				_, _ = f.command(ctx, minor, ".ACK", "0") // the page's own acknowledgement will meet any error again
 			}
 			_ = sleep(ctx, signEvery)
@@ -239,7 +248,7 @@ func (f *feed) deliver(ctx context.Context, missed int64, events *fields) error 
 		defer f.turn.Unlock()
 	}
 	if missed > 0 {
-		f.progressed.Store(int64(clock()))
+		f.progress().Store(int64(clock()))
 		if f.missed == nil {
 			return fmt.Errorf("%w: %d in group %d; set the consumer's Missed to repair that and go on",
 				ErrMissed, missed, f.group)
@@ -249,7 +258,7 @@ func (f *feed) deliver(ctx context.Context, missed int64, events *fields) error 
 		}
 	}
 	for events.more() && ctx.Err() == nil {
-		f.progressed.Store(int64(clock()))
+		f.progress().Store(int64(clock()))
 		if err := f.handle(ctx, events); err != nil {
 			return err
 		}
