@@ -63,7 +63,7 @@ func TestHostsThatGoBackToWhenTheyHeldTheWitnessesAdmitNoClient(t *testing.T) {
 				f.startHosts(witnessHosts...)
 				f.Binary = f.ours
 				if f.theirs != f.ours {
-					f.MustFail("upgrade every voter first", "rebalance")
+					f.MustFail("release 7 or later", "rebalance")
 				}
 				goBack := f.snapshotHosts(ups)
 				f.install(f.ours, dataHosts...)
