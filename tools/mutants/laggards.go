@@ -4,8 +4,8 @@ var laggardMutants = []mutant{
 	{"laggards: every acknowledgement waits", "TestAStalledDiskKeepsOneAcknowledgementWaiting", []edit{
 		{"protocol/voter/logwriter.go", "w.next.await(response)", "w.next.acks = append(w.next.acks, response)"},
 	}},
-	{"laggards: a snapshot is acknowledged after the next has come", "TestAVoterThatStoresASnapshotSlowlyIsNotSentThemForEver", []edit{
-		{"protocol/voter/member.go", "c.Last && m.writer.owesAcknowledgement()", "false"},
+	{"laggards: a late acknowledgement brings another snapshot", "TestAVoterThatStoresASnapshotSlowlyIsNotSentThemForEver", []edit{
+		{"protocol/voter/transfer.go", "is && first <= index+1 &&", "is && false && first <= index+1 &&"},
 	}},
 	{"laggards: a sound voter is retired for one that is behind", "TestASoundVoterIsNotRetiredForALearnerThatIsFarBehind", []edit{
 		{"protocol/voter/handoff.go", "(keepsPace || !isBehindIncumbent)", "(keepsPace || !isBehindIncumbent || true)"},

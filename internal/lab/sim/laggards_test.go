@@ -38,7 +38,7 @@ func TestAVoterThatStoresASnapshotSlowlyIsNotSentThemForEver(t *testing.T) {
 		received := func() uint64 { return b.voter.Counters().SnapshotsReceived }
 		w.Await("it has a snapshot to store", func() bool { return b.up() && received() == 1 })
 		b.StallDisk(time.Minute)
-		for sent := w.Leader().voter.Counters().SnapshotsSent; w.Leader().voter.Counters().SnapshotsSent == sent; {
+		for received() == 1 {
 			rewrite(1)
 		}
 		rewrite(64) // so that the leader has only the entries after the second

@@ -301,11 +301,6 @@ func (w *logWriter) written(batch *write) {
 // isBusy reports whether something that has been stored is not yet durable.
 func (w *logWriter) isBusy() bool { return w.next.dirty || w.writing != nil }
 
-// owesAcknowledgement reports whether some answer waits for the disk.
-func (w *logWriter) owesAcknowledgement() bool {
-	return len(w.next.acks) > 0 || w.writing != nil && len(w.writing.acks) > 0
-}
-
 // installing reports whether the log on disk has yet to be replaced by a snapshot.
 func (w *logWriter) installing() bool {
 	return w.next.snapshot != nil || w.writing != nil && w.writing.snapshot != nil

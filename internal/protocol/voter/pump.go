@@ -107,7 +107,7 @@ func (m *member) regretElection() {
 func (m *member) route(msg *pb.Message) {
 	switch kind := msg.GetType(); {
 	case kind == pb.MsgSnap:
-		m.transfers.begin(m.incarnation(msg.GetTo()))
+		m.transfers.answer(m.incarnation(msg.GetTo()))
 		return
 	case kind == pb.MsgVote:
 		m.voteRequests, m.nextVoteRequest = append(m.voteRequests, msg), m.clock.NextReminder()

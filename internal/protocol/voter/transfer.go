@@ -21,6 +21,8 @@ import (
 type transfers struct {
 	*node
 	active []*transfer
+	// arrived has the last snapshot that each slot has received whole from this leader.
+	arrived [roster.MaxSlots]arrival
 	// postponed are the receivers for which Raft takes a snapshot to be on its way, though memory was too short. See relief.go.
 	postponed []roster.Incarnation
 	// delivered counts the receipts that brought news, and silences the transfers in a row that got none for too long.
@@ -63,6 +65,33 @@ type transfer struct {
 	timer    timers.Transfer
 }
 
+// An arrival is a snapshot that its receiver has in memory. It acknowledges that only once it is on its disk.
+type arrival struct {
+	to    roster.Incarnation
+	index uint64
+	// reused is set once it has stood in for another.
+	reused bool
+}
+
+// unstored returns the index of a snapshot that has arrived, and has yet to be acknowledged.
+func (ts *transfers) unstored(to roster.Incarnation) (index uint64, is bool) {
+	a := &ts.arrived[to.Slot]
+	return a.index, a.to == to && ts.match(to) < a.index
+}
+
+// answer is for a snapshot that Raft asks for. A slow disk acknowledges one after the next has arrived, and Raft goes back to there,
+// where no entries are left. The receiver needs no third: it refuses Raft's next probe, and so says where its log ends.
+func (ts *transfers) answer(to roster.Incarnation) {
+	first, _ := ts.entries.FirstIndex()
+	if index, is := ts.unstored(to); is && first <= index+1 && !ts.arrived[to.Slot].reused {
+		ts.arrived[to.Slot].reused = true
+		ts.raft.ReportSnapshot(to.RaftID(), raft.SnapshotFinish)
+		return
+	}
+	ts.arrived[to.Slot] = arrival{}
+	ts.begin(to)
+}
+
 // begin sends the state as it is now.
 func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	ts.end(func(t *transfer) bool { return t.to == to })
@@ -100,6 +129,9 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 	case t.ended && len(t.unacked) == 0:
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
 		ts.silences = 0
+		if t.isLeaders() {
+			ts.arrived[t.to.Slot] = arrival{to: t.to, index: t.index}
+		}
 		return true
 	case !needed && t.timer.ReceiverIsSilent(slack(receiver.Boot)):
 		ts.silences++
@@ -244,7 +276,7 @@ func (ts *transfers) needThisLeader() bool {
 // leaveToSuccessor ends the transfers that a leader began as a leader.
 func (ts *transfers) leaveToSuccessor() {
 	ts.end((*transfer).isLeaders)
-	ts.postponed = nil
+	ts.postponed, ts.arrived = nil, [roster.MaxSlots]arrival{}
 }
 
 func (t *transfer) isLeaders() bool { return !t.founding }
