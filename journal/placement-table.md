@@ -26,7 +26,7 @@ Independent testers (models) showed thirteen bugs with one cause, and four of th
 | Is `site return`? | Yes, if a zone returns and the other could still take writes along | That command is the word that writes are in both zones again |
 | Which zone is the first, for a plan? | One that has its majorities already keeps its part. Otherwise the hosts decide, and then the number of voters | We first meant to count the leaving zone's voters towards the emptier zone. Halfway through the moves the emptier one is the other, so an interrupted removal would have turned round |
 
-Only a plan's result is judged, and not each step. The planner's own limits still keep each move from crowding a host or a zone.
+At first only a plan's result was judged, and [that lost writes](bugs/a-rebalance-to-a-third-zone-uncrossed-groups.md). `Config.Rounds` now judges each step too.
 
 ## The cost
 No request pays anything. Some removals and edits that used to pass now need another host, or a flag.

@@ -33,13 +33,13 @@ func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 		leaders[hostOf(row[slotOfRank(witness.Group(w), 0)])]++
 	}
 	rows, shape := slices.Clone(c.WitnessVoters), c.Shape(witness.Group(0))
-	if x := c.Crossing(); !c.WitnessesShareHosts() {
+	if x := c.RemainingCrossing(); !c.WitnessesShareHosts() {
 		hosts = own
 	} else if x.CheckLayout(witness.Group(0), hosts, own) != nil || shape == roster.Six && x.CheckSixSlots(hosts) != nil {
 		hosts = slices.Concat(hosts, slices.DeleteFunc(own, func(h Host) bool { return slices.Contains(hosts, h) }))
 	}
 	for w := len(rows); w < c.WitnessesFor(c.Groups); w++ {
-		partner = c.Crossing().over(hosts).chooseWitnessHosts(shape, nil, hosts, partner[len(partner)-w%2*shape.Slots():], voters, leaders)
+		partner = c.witnessCrossing(hosts).chooseWitnessHosts(shape, nil, hosts, partner[len(partner)-w%2*shape.Slots():], voters, leaders)
 		row := make([]string, shape.Slots())
 		for slot := range row {
 			h := partner[rankOf(Voter{witness.Group(w), slot})]

@@ -35,12 +35,20 @@ type Seat struct {
 
 // Placement returns the one in which every voter serves at its home.
 func (c *Config) Placement() Placement {
+	return c.placementOf(slices.Concat(c.WitnessGroups(), c.dataGroups()))
+}
+
+// placementOf has only the rows of some groups, and of their witnesses.
+func (c *Config) placementOf(groups []int) Placement {
 	p := Placement{}
-	for v := range c.Everyone() {
-		if v.Slot == 0 {
-			p[v.Group] = c.NewRow(v.Group)
+	for groups = slices.Clone(groups); len(groups) > 0; groups = groups[1:] {
+		if group := groups[0]; p[group] == nil {
+			p[group] = c.NewRow(group)
+			for _, addr := range c.row(group) {
+				p[group].Seats = append(p[group].Seats, Seat{Host: c.HostAt(addr)})
+			}
+			groups = append(groups, p[group].Witnesses...)
 		}
-		p[v.Group].Seats = append(p[v.Group].Seats, Seat{Host: c.HostAt(c.Addr(v.Group, v.Slot))})
 	}
 	return p
 }

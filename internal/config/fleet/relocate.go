@@ -158,11 +158,15 @@ type place struct {
 
 // planners returns one for the witnesses and one for the data groups. Each kind is evened out by itself, since their work is unlike.
 func (c *Config) planners(hosts []Host) []*planner {
+	return []*planner{newPlanner(c, c.WitnessGroups(), hosts), newPlanner(c, c.dataGroups(), hosts)}
+}
+
+func (c *Config) dataGroups() []int {
 	groups := make([]int, c.Groups)
 	for group := range groups {
 		groups[group] = group
 	}
-	return []*planner{newPlanner(c, c.WitnessGroups(), hosts), newPlanner(c, groups, hosts)}
+	return groups
 }
 
 // newPlanner is for some groups of one kind, and uses those of the hosts that may run them.
@@ -174,6 +178,9 @@ func newPlanner(c *Config, groups []int, hosts []Host) *planner {
 	}
 	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return len(groups) == 0 || !c.MayRun(h.Name, groups[0]) })
 	if len(hosts) > 0 {
+		if witness.Is(groups[0]) {
+			x = cmp.Or(x, c.witnessCrossing(hosts))
+		}
 		limit := x.zoneLimit(groups[0], c.Shape(groups[0]), hosts)
 		p.crossing, p.zoneLimit = x.over(hosts), func(zone string) int { return max(Spare, limit(zone)) }
 	}

@@ -57,10 +57,10 @@ func (c *Config) WithSixthSlots(added ...Host) (*Config, error) {
 		return nil, err
 	}
 	hosts = slices.DeleteFunc(hosts, func(h Host) bool { return !c.MayRun(h.Name, witness.Group(0)) })
-	if err := c.Crossing().CheckSixSlots(hosts); err != nil {
+	if err := c.RemainingCrossing().CheckSixSlots(hosts); err != nil {
 		return nil, err
 	}
-	x, voters, ports := c.Crossing().over(hosts), map[Host]int{}, map[string]int{}
+	x, voters, ports := c.witnessCrossing(hosts), map[Host]int{}, map[string]int{}
 	for _, h := range added { // of hosts that suit alike, these come first
 		voters[h] = -len(c.WitnessVoters)
 	}

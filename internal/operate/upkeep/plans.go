@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -27,15 +28,16 @@ func (r *Relocator) PlanRebalance(ctx context.Context, voter, to string) (from *
 	}
 	if err != nil {
 		return nil, nil, err
-	} else if err := checkAsSafe(from, from.Relocated(plan...)); err != nil {
+	} else if err := checkAsSafe(from, from, plan); err != nil {
 		return nil, nil, fmt.Errorf("%w, so nothing has been changed: add hosts first, with `muster host add`", err)
 	}
 	return from, plan, nil
 }
 
-// checkAsSafe judges a plan by the fleet that it leaves once every site has returned.
-func checkAsSafe(before, after *fleet.Config) error {
-	return before.WithSites(nil).CheckAsSafe(after.WithSites(nil))
+// checkAsSafe judges a plan by the fleet that it leaves once every site has returned, and by each step on the way there.
+func checkAsSafe(before, from *fleet.Config, plan []fleet.Relocation) error {
+	_, unsafe := from.Rounds(plan)
+	return cmp.Or(before.WithSites(nil).CheckAsSafe(from.Relocated(plan...).WithSites(nil)), unsafe)
 }
 
 // PlanRemoval is like PlanRebalance, for emptying the hosts that are leaving.
@@ -75,14 +77,14 @@ func (r *Relocator) evacuate(from *fleet.Config, unfit map[string]bool, allowCro
 	}
 	from = from.Stayed(kept...)
 	plan, err := from.Evacuate(r.Leaving, staying, allowCrowding)
-	if err != nil || checkAsSafe(r.Config, from.Relocated(plan...)) == nil {
+	if err != nil || checkAsSafe(r.Config, from, plan) == nil {
 		return plan, err
 	}
 	plan = append(plan, from.Relocated(plan...).Spread(staying)...) // as when stand-ins have just become homes
 	if allowCrowding {
 		return plan, nil
 	}
-	return plan, checkAsSafe(r.Config, from.Relocated(plan...))
+	return plan, checkAsSafe(r.Config, from, plan)
 }
 
 // PrintRelocations shows the first few moves of a plan, and what it makes of each host that it changes.

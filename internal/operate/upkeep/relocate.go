@@ -20,12 +20,8 @@ import (
 	"example.com/muster/internal/store/witness"
 )
 
-const (
-	// arrivalsPerRound bounds the processes that a host starts at once, and the time that superseded ones linger.
-	arrivalsPerRound = 4
-	// leavePatience is how long to wait for a host's `muster up` to stop its voters, and for new keys to spread.
-	leavePatience = 20 * time.Second
-)
+// leavePatience is how long to wait for a host's `muster up` to stop its voters, and for new keys to spread.
+const leavePatience = 20 * time.Second
 
 // A Relocator moves slots between hosts, in the four steps of fleet/homes.go. The caller must hold the folder's lock.
 //
@@ -187,9 +183,8 @@ func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fl
 	if len(moves) > 0 && !r.Gone { // a dead host's voters are rebuilt as far as there is room
 		r.expectArrivals(r.LookGently(ctx, r.EveryGroupAndWitness()), moves)
 	}
-	for len(moves) > 0 {
-		var round []fleet.Relocation
-		round, moves = nextRound(moves)
+	rounds, _ := from.Rounds(moves) // the plan's risks have been judged
+	for _, round := range rounds {
 		if err := r.moveRound(ctx, round); err != nil {
 			return err
 		}
@@ -209,21 +204,6 @@ func (r *Relocator) expectArrivals(groups []*admin.Group, moves []fleet.Relocati
 	for host, n := range bytes {
 		r.arriving.Store(host, n)
 	}
-}
-
-// nextRound takes at most one move of each group, and keeps the order of a group's moves.
-func nextRound(moves []fleet.Relocation) (round, rest []fleet.Relocation) {
-	seen, arrivals := map[int]bool{}, map[string]int{}
-	for _, m := range moves {
-		if seen[m.Group] || arrivals[m.To] == arrivalsPerRound {
-			rest = append(rest, m)
-		} else {
-			round = append(round, m)
-			arrivals[m.To]++
-		}
-		seen[m.Group] = true
-	}
-	return round, rest
 }
 
 // become publishes a configuration, unless it has the homes of the present one.

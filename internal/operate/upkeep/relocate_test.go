@@ -3,7 +3,6 @@ package upkeep
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -13,20 +12,6 @@ import (
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/protocol/voter"
 )
-
-func TestARoundMovesOneSlotOfAGroupAndKeepsTheirOrder(t *testing.T) {
-	var moves []fleet.Relocation
-	for group := range arrivalsPerRound + 1 {
-		for slot, to := range []string{"new", fmt.Sprint("other-", group)} {
-			moves = append(moves, fleet.Relocation{Voter: fleet.Voter{Group: group, Slot: slot}, To: to})
-		}
-	}
-	round, rest := nextRound(moves)
-	second := func(m fleet.Relocation) bool { return m.Slot == 1 }
-	if len(round) != arrivalsPerRound || slices.ContainsFunc(round, second) || len(round)+len(rest) != len(moves) {
-		t.Errorf("the round is %v, and leaves %v", round, rest)
-	}
-}
 
 func TestASlotIsHandedOverOnlyIfItsGroupAndItsNewDiskAllow(t *testing.T) {
 	for want, change := range map[string]func(*admin.Group){

@@ -1,0 +1,81 @@
+package fleet
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/store/witness"
+)
+
+const twoZonesOfHosts, threeWitnessHostsEach = "e1@east e2@east e3@east w1@west w2@west", "u1@east u2@east u3@east v1@west v2@west v3@west"
+
+// withIdleHosts returns a crossed fleet of more groups than a host takes in one round, and all its hosts.
+func withIdleHosts(idle string) (*Config, []Host) {
+	c := must(Options{Groups: 5, Hosts: hostsNamed(twoZonesOfHosts), WitnessHosts: hostsNamed(threeWitnessHostsEach)}.Draft(""))
+	return must(c.withZones(hostsNamed(idle)...)), hostsNamed(twoZonesOfHosts + " " + threeWitnessHostsEach + " " + idle)
+}
+
+// wantEachStepSafe makes each round's moves from the first to the last, and from the last to the first.
+func wantEachStepSafe(t *testing.T, c *Config, plan []Relocation) {
+	t.Helper()
+	now := c
+	for _, round := range must(c.Rounds(plan)) {
+		for i := range round {
+			for _, made := range [][]Relocation{round[:i+1], round[i:]} {
+				if err := c.CheckAsSafe(now.Relocated(made...)); err != nil {
+					t.Fatalf("[uncrossed] after %v, %v", made, err)
+				}
+			}
+		}
+		now = now.Relocated(round...)
+	}
+}
+
+func TestAHostInAThirdZoneSendsNoWitnessToTheFirst(t *testing.T) {
+	c, hosts := withIdleHosts("n1@north v4@west")
+	c = must(c.withWitnessHost("v4"))
+	staying := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Name == "v1" })
+	for _, plan := range [][]Relocation{c.Rebalance(hosts), must(c.Evacuate([]string{"v1"}, staying, false))} {
+		for _, m := range plan {
+			if witness.Is(m.Group) && c.ZoneOf(m.From) != c.ZoneOf(m.To) {
+				t.Errorf("[uncrossed] the plan has %v", m)
+			}
+		}
+		wantEachStepSafe(t, c, plan)
+	}
+}
+
+func TestAMoveWaitsUntilItIsSafe(t *testing.T) {
+	c, hosts := withIdleHosts("n1@north")
+	w := witness.Group(0)
+	idle := slices.DeleteFunc([]string{"u1", "u2", "u3"}, func(h string) bool { return slices.Contains(c.Placement()[w].Hosts(), h) })[0]
+	v := Voter{w, slices.IndexFunc(c.row(w), func(addr string) bool { return HostOf(addr) == "v1" })}
+	there, back := Relocation{v, "v1", idle}, Relocation{v, idle, "v1"}
+	ofGroups := slices.DeleteFunc(c.Rebalance(hosts), func(m Relocation) bool { return witness.Is(m.Group) })
+	wantEachStepSafe(t, c, slices.Insert(ofGroups, 0, there))
+
+	_, err := c.Rounds([]Relocation{there, back})
+	wantError(t, err, "could lose saved writes with zone east")
+}
+
+func TestAGrowOntoAThirdZoneKeepsTheOldGroupsCrossed(t *testing.T) {
+	c, _ := withIdleHosts("n1@north")
+	hosts := hostsNamed(twoZonesOfHosts + " n1@north")
+	next := must(must(c.Resized(c.Extend(200, hosts), hosts)).WithEnoughWitnesses(hosts))
+	if err := c.CheckAsSafe(next.UsingWitnesses(len(next.WitnessVoters))); err != nil {
+		t.Error("[uncrossed]", err)
+	}
+}
+
+func TestTheCrossingRemainsUntilTheLastGroupHasMoved(t *testing.T) {
+	c, hosts := withIdleHosts("n1@north")
+	for _, m := range c.Rebalance(hosts) {
+		var want Crossing
+		if c = c.Relocated(m); slices.ContainsFunc(c.dataGroups(), func(group int) bool { return c.FarSite(group) != nil }) {
+			want = Crossing{"east", "west"}
+		}
+		if got := c.RemainingCrossing(); got != want {
+			t.Fatalf("after %v it is %v, want %v", m, got, want)
+		}
+	}
+}
