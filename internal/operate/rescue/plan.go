@@ -215,7 +215,7 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 		if other.Set.Whole() {
 			continue
 		}
-		if !c.IsDecided(other.Number) && !p.hasRead(other.Number) {
+		if !c.IsDecided(other.Number) && !p.hasRead(other.Number) && !p.canDoWithout(g, other.Number) {
 			g.Unchecked = append(g.Unchecked, other.Number)
 			// Its disks may have the only copy of some of these hash slots. One that serves shows them in its record.
 			serves := func(seen *admin.Group) bool { return seen.Number == other.Number && seen.Health.Serving() }
