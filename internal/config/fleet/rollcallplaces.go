@@ -15,7 +15,7 @@ func (c *Config) RollCallPlaces(group int) roster.Places {
 		inService[slot] = slices.DeleteFunc(c.Places(v), func(addr string) bool { return addr == "" || c.IsLost(HostOf(addr)) })
 	}
 	places := roster.Places{InService: func(p roster.Process) bool { return slices.Contains(inService[p.Slot], p.Addr) }}
-	x := c.Crossing()
+	x := c.RemainingCrossing()
 	if zone, _ := c.majorityZone(group); !x.Exists() || witness.Is(group) && zone != x.Second {
 		return places
 	}

@@ -11,7 +11,7 @@ import (
 // twoZoneOutage returns the one cause of an outage in a fleet of two zones, if that is the loss of either, or of the link between them.
 // Each stopped group would advise something else, such as a recover that counts as a loss.
 func twoZoneOutage(c *admin.Client, r *Report) (p admin.Problem, silent string) {
-	x := c.Config.Crossing()
+	x := c.Config.RemainingCrossing()
 	if !x.Exists() || r.Totals.GroupsServing == len(r.Groups) {
 		return p, ""
 	}

@@ -104,7 +104,7 @@ func (l *Layout) AddedRisks() (risks []fleet.Risk) {
 // CheckSpread returns an error if some site has a majority of any group, other than as a crossing wants.
 // While a zone is lost it goes by the homes, since the stand-ins must go wherever they can.
 func (l *Layout) CheckSpread() error {
-	placement := l.placement()
+	x, placement := l.config.Crossing(), l.placement()
 	if slices.ContainsFunc(l.sites(), l.isLostZone) {
 		placement = l.config.WithSites(nil).Placement()
 	}
@@ -112,10 +112,10 @@ func (l *Layout) CheckSpread() error {
 		var majorities Count
 		for _, g := range l.Groups {
 			row := placement[g.Number]
-			if l.Crossing.Has(site) && (l.Crossing.Overfills(g.Number, row) || placement.Without(site, g.Number).TakesWrites) {
+			if x.Has(site) && (x.Overfills(g.Number, row) || placement.Without(site, g.Number).TakesWrites) {
 				return errors.New("the fleet's two zones are not crossed, so the loss of one could lose saved writes: `muster status` says what to do")
 			}
-			majorities.add(g, !l.Crossing.Has(site) && g.shape().Blocks(row.In(site)))
+			majorities.add(g, !x.Has(site) && g.shape().Blocks(row.In(site)))
 		}
 		if majorities != (Count{}) {
 			return cmp.Or(l.Unpinned, fmt.Errorf("%s has a majority of the voters of %v, so its loss could lose saved writes: "+

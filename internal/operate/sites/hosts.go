@@ -25,7 +25,7 @@ func (h *Hosts) Layout(context.Context) (*Layout, *fleet.Config, error) {
 			hosts = append(hosts, idle)
 		}
 	}
-	l := &Layout{Sites: c.Sites, Crossing: c.Crossing(), Groups: groupsIn(c), config: c}
+	l := &Layout{Sites: c.Sites, Crossing: c.RemainingCrossing(), Groups: groupsIn(c), config: c}
 	if b := c.Bundle(); b != nil {
 		l.Revision = b.ID()
 	}

@@ -15,7 +15,7 @@ import (
 type Layout struct {
 	Places []Place
 	Sites  fleet.Sites
-	// Crossing is set in a fleet of two zones.
+	// Crossing is set in a fleet of two zones, and until its last group has been spread over three.
 	Crossing fleet.Crossing
 	// Revision changes whenever a site is lost or returns, and never comes back.
 	Revision string
