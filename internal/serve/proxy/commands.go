@@ -34,6 +34,7 @@ const (
 	runsAlone                     // likewise, and it writes. It reaches the hash slot of its first argument, unless it has one of the next two
 	everyHashSlot
 	noHashSlot
+	changesConsumer
 )
 
 // sessionCommands are those of Muster's own commands that are about one hash slot, and return no key.
@@ -95,12 +96,12 @@ func commandsByName(m *metrics) map[string]*command {
 
 	// consumers.go
 	events, expiries := family{}, family{expiries: true}
-	write("EVENTS.SUBSCRIBE", -3, everyHashSlot, events.subscribe)
-	write("EXPIRED.SUBSCRIBE", 3, everyHashSlot, expiries.subscribe)
+	write("EVENTS.SUBSCRIBE", -3, everyHashSlot|changesConsumer, events.subscribe)
+	write("EXPIRED.SUBSCRIBE", 3, everyHashSlot|changesConsumer, expiries.subscribe)
 	for name, f := range map[string]family{"EVENTS": events, "EXPIRED": expiries} {
 		local(name+".READ", -3, listing, f.read)
 		write(name+".ACK", 4, noHashSlot, f.acknowledge) // if it is overtaken, its page comes again, as after any hang-up
-		write(name+".UNSUBSCRIBE", 3, everyHashSlot, f.unsubscribe)
+		write(name+".UNSUBSCRIBE", 3, everyHashSlot|changesConsumer, f.unsubscribe)
 	}
 
 	// transaction.go

@@ -209,7 +209,7 @@ func (f family) read(c *conn, args [][]byte) []byte {
 	if !eachOption(args[2:], map[string]option{"BLOCK": millisecondsOption(&block)}) || block < 0 {
 		return syntaxError
 	}
-	c.awaitToList(fleetWide)
+	c.awaitToList(subscriptions)
 	if c.stretch.ctx.Err() != nil { // the commands before it may not have ended
 		return c.conclude(nil, c.unlessAbandoned(client.ErrUnavailable))
 	}

@@ -54,9 +54,11 @@ const (
 	anyHashSlot = keyspace.HashSlots + iota
 	// allHashSlots has only the writes that go everywhere, which are those that change a fence or a consumer.
 	allHashSlots
+	// subscriptionsSlot has only those that change a consumer. A take-over waits for consumers, so their reads must not wait for it.
+	subscriptionsSlot
 )
 
-var anywhere, fleetWide = []int{anyHashSlot}, []int{allHashSlots}
+var anywhere, fleetWide, subscriptions = []int{anyHashSlot}, []int{allHashSlots}, []int{subscriptionsSlot}
 
 func (r reach) hashSlots() []int {
 	if r.everywhere {
@@ -74,7 +76,7 @@ type hashSlotSet struct {
 func (s *hashSlotSet) add(hashSlots []int) {
 	for _, hashSlot := range hashSlots {
 		if s.bits == nil {
-			s.bits = make([]uint64, allHashSlots/64+1)
+			s.bits = make([]uint64, subscriptionsSlot/64+1)
 			s.add(anywhere)
 		}
 		s.bits[hashSlot/64] |= 1 << (hashSlot % 64)
@@ -85,6 +87,6 @@ func (s *hashSlotSet) clone() hashSlotSet { return hashSlotSet{s.everywhere, sli
 
 func (s *hashSlotSet) meets(hashSlots []int) bool {
 	return slices.ContainsFunc(hashSlots, func(hashSlot int) bool {
-		return s.everywhere || s.bits != nil && s.bits[hashSlot/64]&(1<<(hashSlot%64)) != 0
+		return s.everywhere && hashSlot != subscriptionsSlot || s.bits != nil && s.bits[hashSlot/64]&(1<<(hashSlot%64)) != 0
 	})
 }

@@ -52,18 +52,23 @@ func (c *conn) surveyInput() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ahead, whole := c.in.rest()
-	s.unstarted.everywhere = !whole
+	if !whole {
+		s.unstarted.everywhere = true
+		s.unstarted.add(subscriptions)
+		return
+	}
 	s.unstarted.add(s.transaction)
 	for cmd, words := range c.server.writesIn(s.framer, append([]piece{{bytes: c.input.buf[s.from:]}}, ahead...)) {
-		if s.unstarted.everywhere {
-			break
-		} else if !cmd.Takes(len(words)) {
+		if !cmd.Takes(len(words)) {
 			continue
+		}
+		if cmd.rules&changesConsumer != 0 {
+			s.unstarted.add(subscriptions)
 		}
 		for _, prefix := range c.server.cfg.Databases {
 			_, prefixed := cmd.appendOwn(nil, nil, prefix, words)
 			r := c.server.reachOf(cmd, prefixed)
-			s.unstarted.everywhere = r.everywhere
+			s.unstarted.everywhere = s.unstarted.everywhere || r.everywhere
 			s.unstarted.add(hashSlotsOf(r.routes))
 		}
 	}
