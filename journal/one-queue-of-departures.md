@@ -34,7 +34,7 @@ Reading ahead only after a right password would have told a guesser which one is
 - The end of a pipeline that is larger than both sockets' buffers arrives only when the proxy has read the rest. That now takes as long as copying it, where it took as long as applying it.
 - Suppose that a connection hangs up before it is accepted, and an older one hangs up too before the proxy next runs. The kernel keeps no order between those two, and the older goes first. Neither has been answered.
 
-One Redis server has both windows.
+One Redis server has both windows. But a tester hit the first with the proxy and never with Redis, so the proxy now [drains such a socket before it asks](bugs/a-hang-up-was-hidden-behind-a-long-pipeline.md).
 
 ## Cost
 

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"net"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -15,6 +16,8 @@ import (
 type direct struct {
 	socket net.Conn
 	raw    syscall.RawConn // nil unless the socket is a plain one
+	// largeReads, if set, is held during each read of more than minInput. See inflow.go.
+	largeReads sync.Locker
 	// These are made once.
 	receive func(fd uintptr) (done bool)
 	send    func(fd uintptr)
@@ -35,6 +38,10 @@ func (d *direct) open(socket net.Conn, uses *cacheline.Footprint) {
 	d.receive = func(fd uintptr) bool {
 		if woken {
 			uses.Prefetch()
+		}
+		if len(d.bytes) > minInput && d.largeReads != nil {
+			d.largeReads.Lock()
+			defer d.largeReads.Unlock()
 		}
 		woken = d.move(unix.SYS_RECVFROM, fd) == unix.EAGAIN
 		return !woken
@@ -63,6 +70,15 @@ func (d *direct) read(into []byte) int {
 	_ = d.raw.Read(d.receive)
 	d.bytes = nil
 	return d.moved
+}
+
+// unread returns how many bytes a read would find. Unlike the others, it may be called at any time.
+func (d *direct) unread() int {
+	var n int32
+	_ = d.raw.Control(func(fd uintptr) {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&n)))
+	})
+	return int(n)
 }
 
 // write returns how many bytes the socket took at once. An ordinary write of the rest will find any error.

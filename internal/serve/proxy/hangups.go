@@ -27,6 +27,7 @@ type hangUps struct {
 	watched  map[int32]*conn // by descriptor
 	listener pollable        // nil unless the poller has it
 	events   [64]unix.EpollEvent
+	inflow   inflow // inflow.go
 }
 
 type pollable interface {
@@ -41,7 +42,7 @@ const (
 	mostAccepts = 4096
 )
 
-// catchUp returns once every connection whose hang-up the kernel had at the call is among the departures.
+// catchUp returns once every connection whose hang-up the kernel had or could get at the call is among the departures.
 func (h *hangUps) catchUp() {
 	before := h.asked.Load()
 	h.mu.Lock()
@@ -55,12 +56,9 @@ func (h *hangUps) catchUp() {
 func (h *hangUps) ask() (all bool) {
 	h.asked.Add(1)
 	for accepts := 0; h.poller >= 0 && accepts < mostAccepts; {
-		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(h.poller), uintptr(unsafe.Pointer(&h.events)), uintptr(len(h.events)), 0, 0, 0)
-		if errno == unix.EINTR {
-			continue
-		} else if errno != 0 {
-			panic(os.NewSyscallError("epoll_pwait", errno))
-		} else if n == 0 {
+		h.uncover()
+		n := h.poll(h.poller)
+		if n == 0 {
 			return true
 		}
 		waiting := false
@@ -70,12 +68,24 @@ func (h *hangUps) ask() (all bool) {
 			}
 			waiting = waiting || event.Fd == listenerEvent
 		}
-		if waiting && int(n) < len(h.events) { // the hang-ups that were reported with it may have come first
+		if waiting && n < len(h.events) { // the hang-ups that were reported with it may have come first
 			h.accept()
 			accepts++
 		}
 	}
 	return h.poller < 0
+}
+
+// poll needs h.mu. It puts what an epoll instance has to report in h.events, and returns how many those are.
+func (h *hangUps) poll(poller int) int {
+	for {
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(poller), uintptr(unsafe.Pointer(&h.events)), uintptr(len(h.events)), 0, 0, 0)
+		if errno == 0 {
+			return int(n)
+		} else if errno != unix.EINTR {
+			panic(os.NewSyscallError("epoll_pwait", errno))
+		}
+	}
 }
 
 // accept needs h.mu.
@@ -118,6 +128,9 @@ func (h *hangUps) watch(c *conn) (forget func(), err error) {
 		return func() {}, nil
 	}
 	number, err := h.control(unix.EPOLL_CTL_ADD, socket, unix.EPOLLRDHUP|unix.EPOLLONESHOT)
+	if err == nil {
+		err = h.inflow.watch(c, number)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +138,7 @@ func (h *hangUps) watch(c *conn) (forget func(), err error) {
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
+		delete(h.inflow.undrained, c)
 		if h.watched[number] == c {
 			delete(h.watched, number)
 		}
@@ -137,6 +151,9 @@ func (h *hangUps) serve(ctx context.Context, listener net.Listener, finish func(
 	if err != nil {
 		return errors.Join(os.NewSyscallError("epoll_create1", err), listener.Close())
 	}
+	if err := h.inflow.open(); err != nil {
+		return errors.Join(err, unix.Close(poller), listener.Close())
+	}
 	own, isKernels := listener.(pollable)
 	_ = unix.SetNonblock(poller, isKernels) // so that Go's own poller can wait for it
 	file := os.NewFile(uintptr(poller), "hang-ups")
@@ -146,6 +163,7 @@ func (h *hangUps) serve(ctx context.Context, listener net.Listener, finish func(
 		defer h.mu.Unlock()
 		h.poller = -1
 		file.Close()
+		unix.Close(h.inflow.poller)
 	}()
 	if isKernels {
 		err = h.askWhenReady(ctx, file)
