@@ -26,12 +26,12 @@ func (c *Conn) weighAnchor(cmd *command, call *resp.Call, hashSlot int) {
 
 	// A cursor belongs to the group, so a page may be acknowledged though hash slots have moved since it was read.
 	// A resize would otherwise refuse every consumer that needs longer for a page than it does for an order.
-	if op.Kind == session.Acknowledge && c.transaction == nil && len(op.ID) == 0 && (op.Fence == keyspace.Unmoved || s.ownAnchors.has(op.Fence)) {
+	if op.Kind == session.Acknowledge && c.transaction == nil && len(op.ID) == 0 && s.ownAnchors.has(op.Fence) {
 		op.Fence = session.AnyAnchor
 		return
 	}
-	if op.Kind == session.Expired && op.Fence != keyspace.Unmoved && applied != nil && !s.ownAnchors.has(op.Fence) &&
-		(op.Fence == applied.Map.Digest(s.cfg.Group) || op.Fence == hints.Digest(s.cfg.Group)) {
+	if op.Kind == session.Expired && !s.ownAnchors.has(op.Fence) && s.cfg.Backend.Leads() &&
+		(op.Fence == hints.Digest(s.cfg.Group) || applied != nil && op.Fence == applied.Map.Digest(s.cfg.Group)) {
 		s.ownAnchors.add(op.Fence)
 	}
 

@@ -41,3 +41,12 @@ func TestAPageIsAcknowledgedThoughAMoveHasChangedItsAnchor(t *testing.T) {
 		t.Errorf("%d events are left", end-cursor)
 	}
 }
+
+// As in a group that has been retired and founded again on empty disks, whose events are numbered afresh.
+func TestAPageThatThisVoterDidNotGiveIsNotAcknowledgedAcrossAMove(t *testing.T) {
+	v := newAnchoredVoter(t)
+	v.expect("+OK", strings.Fields("EXPIRED.SUBSCRIBE b billing"), strings.Fields("SET {b}1 v PX 1"))
+	v.store.Advance(time.Second)
+	v.giveAway("c")
+	v.expect("-STALE", strings.Fields("EXPIRED.READ b billing"), strings.Fields("EXPIRED.ACK b billing 1"))
+}
