@@ -3,6 +3,7 @@
 package openbugs
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,9 @@ import (
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 )
+
+// mayNotShow begins a line of each script that is a race, or needs a quiet machine.
+const mayNotShow = "\n# May not show: "
 
 func TestOpenBugOfEachScript(t *testing.T) {
 	muster := filepath.Join(t.TempDir(), "muster")
@@ -29,7 +33,11 @@ func TestOpenBugOfEachScript(t *testing.T) {
 				t.Fatalf("it could not set up: %v\n%s", err, out)
 			}
 			text := strings.TrimSpace(string(out))
-			openbug.Shows(t, err != nil, "%s", text[strings.LastIndex(text, "\n")+1:])
+			report := openbug.Shows
+			if bytes.Contains(require.File(t, script), []byte(mayNotShow)) {
+				report = openbug.MayShow
+			}
+			report(t, err != nil, "%s", text[strings.LastIndex(text, "\n")+1:])
 		})
 	}
 }

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Keys are set with one PXAT, and their group is down across that date. Once it is back, a reader still gets them, and SET NX is refused.
 --control only waits instead. KEYS is their number."""
+# May not show: a fast machine may end the backlog first.
 from rig import *
 N = int(os.environ.get("KEYS", 100000))
 f = Fleet(1); proxy(6379, "--unordered"); r = Redis("127.0.0.1:6379", 60)

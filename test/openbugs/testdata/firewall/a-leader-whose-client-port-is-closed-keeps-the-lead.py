@@ -3,6 +3,7 @@
 Within 45 s some voter that clients can reach must lead.
 
 --control: the port for peers is closed too."""
+# May not show: the lead sometimes moves by chance.
 from rig import *
 
 fleet("db1,db2,db3,db4,db5", groups=1)

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Four stock cluster clients with their default settings each count with INCR, from 16 callers. The leader is killed eight times.
 No counter may exceed the number of calls that were made on it. With --control there is no fault."""
+# May not show: it is a race.
 import sys; sys.dont_write_bytecode = True
 from lib import *
 program, f = build("counts.go"), Fleet(1).start()

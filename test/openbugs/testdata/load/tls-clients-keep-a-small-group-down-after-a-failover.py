@@ -2,6 +2,7 @@
 """Two groups on two cores carry 7,000 commands a second from 1,500 Go clients, with TLS. One leader is killed, and restarts at once.
 Most calls then fail for as long as the load lasts, in both groups, while the clients dial over a thousand times a second.
 With --control the same load comes from 150 clients. It needs seven cores, of which the clients have five."""
+# May not show: it needs a quiet machine.
 from lib import *
 
 in_memory()

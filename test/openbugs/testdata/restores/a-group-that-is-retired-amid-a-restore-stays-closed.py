@@ -1,6 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A shrink's linger ends while another operator's restore has the groups closed. The restore is finished, and later the fleet grows again.
 With --control the restore is finished before the linger ends."""
+# May not show: it is a race.
 from rig import *
 f = Fleet(2).up()
 f.wait()

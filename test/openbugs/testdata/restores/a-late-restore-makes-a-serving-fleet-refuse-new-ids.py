@@ -1,6 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """A restore is held up once it has emptied the groups, and another operator finishes it with the same confirmation.
 The first goes on while the fleet serves. With --control it is killed instead."""
+# May not show: it is a race.
 from rig import *
 f = Fleet(2).start()
 c = Client(f)

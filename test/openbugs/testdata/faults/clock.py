@@ -1,1 +1,0 @@
-../clocks/clock.py
