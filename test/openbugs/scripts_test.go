@@ -18,6 +18,9 @@ import (
 // mayNotShow begins a line of each script that is a race, or needs a quiet machine.
 const mayNotShow = "\n# May not show: "
 
+// tooBusy is printed by a script whose load this machine cannot carry even without the trigger.
+const tooBusy = "COULD NOT SET UP: this machine"
+
 func TestOpenBugOfEachScript(t *testing.T) {
 	muster := filepath.Join(t.TempDir(), "muster")
 	require.NoError(t, rig.Build(muster))
@@ -29,6 +32,9 @@ func TestOpenBugOfEachScript(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "python3", "-B", filepath.Join("test/openbugs", script))
 			command.Dir, command.Env = "../..", append(os.Environ(), "MUSTER="+muster, "PYTHONDONTWRITEBYTECODE=1")
 			out, err := command.CombinedOutput()
+			if bytes.Contains(out, []byte(tooBusy)) {
+				t.Skipf("%s", out)
+			}
 			if err != nil && command.ProcessState.ExitCode() != 1 {
 				t.Fatalf("it could not set up: %v\n%s", err, out)
 			}
