@@ -121,11 +121,23 @@ func (m *Mover) moveSome(ctx context.Context, t *transfer, known keyspace.Map) (
 			groups = m.Look(ctx, move.Source, move.Target)
 		}
 		defer func() { groups = nil }()
-		if groups[1].Restore.Closed { // it would refuse the parcel, and the restore could not be resumed beside a frozen move
-			return fmt.Errorf("group %d is closed for a restore", move.Target)
+		if err := checkOpen(groups[0], groups[1]); err != nil {
+			return err
 		}
 		return m.order(ctx, groups, signed)
 	})
+}
+
+// checkOpen holds an order back while its target may be closed for a restore.
+// That would refuse the parcel, and the restore could not be resumed beside a frozen move.
+func checkOpen(source, target *admin.Group) error {
+	switch {
+	case target.Restore.Closed:
+		return fmt.Errorf("group %d is closed for a restore", target.Number)
+	case source.Restore.ID != "" && target.Leader() == nil:
+		return fmt.Errorf("group %d has no leader, and may be closed for a restore", target.Number)
+	}
+	return nil
 }
 
 func (t *transfer) bytesIn(hashSlots ...keyspace.Range) int64 {
