@@ -15,6 +15,7 @@ and for [each series of runs](runs).
 
 ## Redis's protocol and programs
 - [client-protocol](client-protocol.md): The client protocol
+- [one-queue-of-departures](one-queue-of-departures.md): One queue for the connections that have hung up
 - [proxy](proxy.md): One address, for programs that do not speak Redis Cluster
 - [real-redis](real-redis.md): Checking the commands against a real Redis
 - [stock-clients](stock-clients.md): A failover, as Redis's own clients see it
@@ -73,8 +74,10 @@ and for [each series of runs](runs).
 
 ## Hosts and their files
 - [bundle](bundle.md): The fleet's files travel as one signed bundle
+- [given-up-zones](given-up-zones.md): A zone that was given up stays given up
 - [heirs](heirs.md): Heirs replace a dead host, with no controller
 - [operators-trial](operators-trial.md): A newcomer runs a fleet from the documents
+- [placement-table](placement-table.md): One table of where the voters are
 - [placement](placement.md): `init` places the voters once, and writes the result down
 - [relocation](relocation.md): Moving voters between hosts
 - [rolling-restarts](rolling-restarts.md): Restarts and upgrades, without `ssh`
