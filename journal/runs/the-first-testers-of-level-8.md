@@ -10,10 +10,10 @@ Seven testers, all models, each had 20 to 50 minutes on three or four cores of a
 | the fixes of clocks, laggards and the floor | 3 | 690,600 writes beside slow voters, and 37,000 calls in a fleet that mixed releases 7 and 8 |
 | the fixes of the proxy, pools and fences | 8 | 1,004 hang-ups, and 27,618 writes through two upgrades with rollbacks |
 | the fixes of two zones | 6 | 361,000 writes and 489,000 reads in eight random walks |
-| the fixes of recoveries and levels | 2 | |
+| the fixes of recoveries and levels | 4 | 23,168 writes through seven upgrades and rollbacks, and ten random salvages |
 
 ## Fixes that no tester has tried
-These are the mends of those testers' own finds: the count of a first zone's voters, the check of each step of a plan, the draining of a hung-up pipeline, the pace of a learner, late acknowledgements of snapshots, the fresh comparison of clocks, and the retirement of a far voter.
+These are the mends of those testers' own finds: the count of a first zone's voters, the check of each step of a plan, the draining of a hung-up pipeline, the pace of a learner, late acknowledgements of snapshots, the fresh comparison of clocks, the retirement of a far voter, and the horizon of a new record.
 No tester's run was short enough of memory to make a leader give up its laggards; only the first finder's script did that.
 
 ## Scripts that were adapted
@@ -27,6 +27,7 @@ All are from reading, unless they name a run.
 - A host that is paused during `site return` may lead without waiting for the second zone.
 - With three voters in the first zone, one in the second and one in a third, the last counts as the first zone's in a roll call.
 - A keeper of heirs may set true files aside on the word of an era that was given up.
+- A salvage at level 8 closes the way back to release 7 with no warning, and some unused files get no "Not used" line.
 - A used code may work again in another operator's folder.
 - A salvage into a snapshot that was taken in mid-restore discards sessions. A repair of aliases misses a group that is added meanwhile.
 - Each gateway walks the whole store every 10 s. With 34 KB records on one full core it missed 931 notices of 6,000, where release 7 missed 89 (one run each).

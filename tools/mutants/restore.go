@@ -11,6 +11,9 @@ var restoreMutants = []mutant{
 	{"a closed group that serves", "TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut", []edit{
 		{"protocol/voter/level.go", "(!r.ForRestore ||", "(false ||"},
 	}},
+	{"recover: new records lack the order's horizon", "TestARecoverThatOnlyItsNewRecordsRememberKeepsItsHorizon", []edit{
+		{"protocol/evidence/takeover.go", "q.Ceilings.Born.Add(t.Horizon)", ""},
+	}},
 	{"restore: a group that is being loaded takes a parcel", "TestAGroupThatIsBeingRestoredTakesNoParcelOnceItsLoadingHasBegun", []edit{
 		{"protocol/voter/level.go", "r.BringsParcel && restore.Floor != 0", "false"},
 	}},

@@ -10,10 +10,10 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/lab/bubble"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/bounded"
@@ -63,7 +63,7 @@ func TestADescentInTheBodyLeavesThePiecesUnread(t *testing.T) {
 
 func TestTheTimeInWhichAStepGetsOnDoesNotCountAsFailing(t *testing.T) {
 	for breaks, succeeds := range map[int]bool{6: true, 1000: false} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			err := Retry(context.Background(), 30*time.Second, 0, func(attempt int) error {
 				if attempt == breaks {
 					return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/store/witness"
+	"example.com/muster/internal/store/writeid"
 )
 
 // A Takeover is how a founder comes to own the group's records, which fences every earlier era.
@@ -29,6 +30,8 @@ type Takeover struct {
 	Fresh witness.List
 	// Holdings are what those begin with.
 	Holdings *witness.Holdings
+	// Horizon is the order's. New records must cover it, since they may outlive a founding that no disk has stored.
+	Horizon writeid.Span
 
 	// Set is the last that was admitted. It is nil until enough witnesses have answered.
 	Set *RecordSet
@@ -148,6 +151,9 @@ func (t *Takeover) create(fresh witness.Ref, reading *witness.Reply) []Step {
 	entry := witness.Position{Founding: t.Founding, Term: t.Founding.Era, Index: t.Log.Index + 1}
 	q := witness.Request{Op: witness.Create, ID: fresh.ID, Ticket: reading.Ticket, Base: entry, List: t.Fresh, Ceilings: t.Set.Ceilings}
 	q.Holdings = t.Holdings
+	if t.Horizon != (writeid.Span{}) {
+		q.Ceilings.Born.Add(t.Horizon)
+	}
 	for i := range reading.Records {
 		switch r := (Record{fresh.Witness, &reading.Records[i]}); {
 		case r.Closed() && i == 0 && len(reading.Records) >= witness.MaxRecords: // the group has been retired that often
