@@ -50,7 +50,7 @@ func isReadCommand(words []string) bool { return slices.Contains(readCommands, w
 // isResult reports whether a reply comes from the keys' state, and so must fit the model.
 func isResult(r any) bool {
 	tooLate := slices.ContainsFunc(items(r), func(part any) bool { return word(part) == "TOOLATE" }) // a transaction's reads still have replies
-	notApplied := strings.HasPrefix(fmt.Sprint(r), "ERR not applied") || tooLate || turnedAway(item(r, 0))
+	notApplied := strings.HasPrefix(fmt.Sprint(r), "ERR not applied") || isResend(r) || tooLate || turnedAway(item(r, 0))
 	return decided(r) && !notApplied && word(r) != "TOOLATE" && word(r) != "LOST"
 }
 
