@@ -6,8 +6,12 @@
 
 **Cause.** A `recover` with no record puts all births until now behind the horizon, but the records that it created did not say so. The second found whole records, and so added only their births, which were none.
 
-**Fix.** New records begin with the order's horizon. Fences have no such gap, since every founding raises the counter to the date.
+**Fix.** New records begin with the order's horizon, and with a counter at its date.
+
+The first version had two faults, which a second reader (a model) found. It gave births to the records of a fleet that still takes undated IDs, so that a later recovery would have begun dating them unasked. And it left the counter out, which only right clocks make up for.
+
+The order goes by whether the fleet dates its IDs, and not by the group's log, which is not loaded yet. The two can differ only while an upgrade from release 4 is half finished.
 
 **Cost.** None.
 
-**Test.** `TestARecoverThatOnlyItsNewRecordsRememberKeepsItsHorizon`.
+**Test.** `TestARecoverThatOnlyItsNewRecordsRememberKeepsItsHorizon` and `TestAnOrdersCeilingsCoverItsDateAndBeginNoDating`.

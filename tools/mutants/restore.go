@@ -12,7 +12,7 @@ var restoreMutants = []mutant{
 		{"protocol/voter/level.go", "(!r.ForRestore ||", "(false ||"},
 	}},
 	{"recover: new records lack the order's horizon", "TestARecoverThatOnlyItsNewRecordsRememberKeepsItsHorizon", []edit{
-		{"protocol/evidence/takeover.go", "q.Ceilings.Born.Add(t.Horizon)", ""},
+		{"protocol/evidence/takeover.go", "t.Set.Ceilings.Max(t.Ceilings)", "t.Set.Ceilings"},
 	}},
 	{"restore: a group that is being loaded takes a parcel", "TestAGroupThatIsBeingRestoredTakesNoParcelOnceItsLoadingHasBegun", []edit{
 		{"protocol/voter/level.go", "r.BringsParcel && restore.Floor != 0", "false"},

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/store/witness"
-	"example.com/muster/internal/store/writeid"
 )
 
 // A Takeover is how a founder comes to own the group's records, which fences every earlier era.
@@ -30,8 +29,8 @@ type Takeover struct {
 	Fresh witness.List
 	// Holdings are what those begin with.
 	Holdings *witness.Holdings
-	// Horizon is the order's. New records must cover it, since they may outlive a founding that no disk has stored.
-	Horizon writeid.Span
+	// Ceilings are the order's. New records must cover them, since they may outlive a founding that no disk has stored.
+	Ceilings witness.Ceilings
 
 	// Set is the last that was admitted. It is nil until enough witnesses have answered.
 	Set *RecordSet
@@ -149,11 +148,8 @@ func (t *Takeover) take(r Record) Step {
 // is taken before it is deleted: that form may be about to finish, and a Take fails if it has had a receipt.
 func (t *Takeover) create(fresh witness.Ref, reading *witness.Reply) []Step {
 	entry := witness.Position{Founding: t.Founding, Term: t.Founding.Era, Index: t.Log.Index + 1}
-	q := witness.Request{Op: witness.Create, ID: fresh.ID, Ticket: reading.Ticket, Base: entry, List: t.Fresh, Ceilings: t.Set.Ceilings}
-	q.Holdings = t.Holdings
-	if t.Horizon != (writeid.Span{}) {
-		q.Ceilings.Born.Add(t.Horizon)
-	}
+	q := witness.Request{Op: witness.Create, ID: fresh.ID, Ticket: reading.Ticket, Base: entry, List: t.Fresh}
+	q.Holdings, q.Ceilings = t.Holdings, t.Set.Ceilings.Max(t.Ceilings)
 	for i := range reading.Records {
 		switch r := (Record{fresh.Witness, &reading.Records[i]}); {
 		case r.Closed() && i == 0 && len(reading.Records) >= witness.MaxRecords: // the group has been retired that often

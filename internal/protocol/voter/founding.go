@@ -11,7 +11,6 @@ import (
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
-	"example.com/muster/internal/store/writeid"
 )
 
 // A founding is the entry that a promiser has been told to make.
@@ -98,10 +97,8 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 // Where clocks stand in for a lost record, a few slow ones must not lower the fences.
 func (f *founding) latestDate() time.Time {
 	date := f.Date()
-	if f.order != nil {
-		if ordered := f.order.Horizon.Last.Add(-writeid.MaxLead).Time(); ordered.After(date) {
-			return ordered
-		}
+	if f.order != nil && f.order.HorizonDate().After(date) {
+		return f.order.HorizonDate()
 	}
 	return date
 }

@@ -37,10 +37,7 @@ func newTakeover(e *env, era witness.Founding, firstZoneNeeds int, log *datadir.
 		e.fillRandom(t.pass[:])
 	}
 	t.Takeover = evidence.Takeover{Log: log.End(), Founding: era, Admit: order.Admits, Dead: order.DeadWitnesses()}
-	t.Automatic, t.FirstZoneNeeds = order == nil, firstZoneNeeds
-	if order != nil {
-		t.Horizon = order.Horizon
-	}
+	t.Automatic, t.FirstZoneNeeds, t.Ceilings = order == nil, firstZoneNeeds, order.Ceilings()
 	t.Holdings, t.Configured = t.firstHoldings(), e.configuredWitnesses()
 	for _, w := range t.Configured {
 		if fresh := (witness.Ref{Witness: w}); !slices.Contains(t.Dead, w) {
