@@ -122,7 +122,7 @@ func (m *Mover) moveSome(ctx context.Context, t *transfer, known keyspace.Map) (
 		}
 		defer func() { groups = nil }()
 		if err := checkOpen(groups[0], groups[1]); err != nil {
-			return err
+			return cmp.Or(m.checkLatches(groups), err)
 		}
 		return m.order(ctx, groups, signed)
 	})
