@@ -16,6 +16,10 @@
 
 **Tests.** `TestStatusEndsTheOutageOfAWitnessOfSixWhoseThirdVoterRestarts`, and the others that begin likewise in `test/sites` and `test/witnesses`.
 
-**Not built: a third voter of six that rejoins unaided.** Three live voters of six share a slot with every quorum, so they and a fourth have every entry, and such a roll call shares three slots with any of five.
+**Not merged: a third voter of six that rejoins unaided.** Three live voters of six share a slot with every quorum, so they and a fourth have every entry, and such a roll call shares three slots with any of five.
 But two of them could happen at once, on the two sides of a cut, each with a copy of one of the other side's voters. So the fourth slot's last voter must be shown dead. And a live voter's disk may have gone back unnoticed, so its scan must be compared with its memory.
-That is a new kind of roll call, which needs a model and a second reader. Heirs make the outage rarer, since a dead host no longer stays missing.
+
+An independent reviewer (a model) built that as [a patch](../patches/a-third-voter-of-six-rejoins.diff) of `07abe896`. Spin then showed that it needs three more rules: no seat entry may be in doubt, a process that has promised no longer counts as running, and no disk may hold a later ballot.
+The model holds with two terms, and with three terms and one unsound slot. With three and two, it founded an era without a saved write after 13 million states, and that search was not repeated with the last rule. The simulator's random runs passed even without the last two rules, so they prove nothing here.
+
+That is too much risk for a rare outage. Heirs make the outage rarer, since a dead host no longer stays missing.
