@@ -49,6 +49,7 @@ func (c *Config) Rounds(moves []Relocation) (rounds [][]Relocation, unsafe error
 // onPaper returns a copy in which every site has returned, and some moves have been made. Only its hosts mean anything.
 func (c *Config) onPaper(moves ...Relocation) *Config {
 	paper := c.WithSites(nil).clone()
+	clear(paper.SecondHomes)
 	paper.pencilIn(moves...)
 	return paper
 }

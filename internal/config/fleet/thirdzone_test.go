@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -77,5 +78,28 @@ func TestTheCrossingRemainsUntilTheLastGroupHasMoved(t *testing.T) {
 		if got := c.RemainingCrossing(); got != want {
 			t.Fatalf("after %v it is %v, want %v", m, got, want)
 		}
+	}
+}
+
+// A voter is seated while the file still lists both of its homes.
+func TestAGroupWaitsForAFarVoterBeforeAZoneGetsItsThird(t *testing.T) {
+	c, hosts := withIdleHosts("n1@north n2@north n3@north")
+	leaving := []string{"e1", "e2", "e3"}
+	staying := slices.DeleteFunc(hosts, func(h Host) bool { return slices.Contains(leaving, h.Name) })
+	crossings := 0
+	for _, m := range must(c.Evacuate(leaving, staying, false)) {
+		begun, ended := must(c.WithSecondHomes(m)), c.Relocated(m)
+		if ended.Placement()[m.Group].In("north") == 3 {
+			crossings++
+			if isFar := begun.FarSite(m.Group); isFar == nil {
+				t.Fatalf("[uncrossed] during %v the group waits for no far voter", m)
+			} else if isFar(roster.Process{Addr: begun.SecondHome(m.Voter)}) {
+				t.Fatalf("[uncrossed] during %v the new voter counts as far", m)
+			}
+		}
+		c = ended
+	}
+	if crossings != c.Groups {
+		t.Errorf("%d groups came to north, want %d", crossings, c.Groups)
 	}
 }

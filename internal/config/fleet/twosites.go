@@ -211,10 +211,23 @@ func (c *Config) crossedAt(group int) string {
 	return near
 }
 
-// nearZone is crossedAt, or "" while the operator has said that every far place of the group is lost.
-// An heir is such a place, since it may hold its slot.
+// crossedOnArrival is crossedAt once the group's move has ended, or "" if it has none. A stand-in is no move.
+func (c *Config) crossedOnArrival(group int) string {
+	if !c.mayCross() || witness.Is(group) {
+		return ""
+	}
+	for v := range VotersOf(group, group+1) {
+		if homes := c.Homes(v); len(homes) > 1 && !c.IsLost(HostOf(homes[0])) {
+			return c.Arrived(v).crossedAt(group)
+		}
+	}
+	return ""
+}
+
+// nearZone is where the group is crossed, or is about to be, since a voter is seated before the file says that it has arrived.
+// It is "" while the operator has said that every far place of the group is lost. An heir is such a place, since it may hold its slot.
 func (c *Config) nearZone(group int) string {
-	near := c.crossedAt(group)
+	near := cmp.Or(c.crossedAt(group), c.crossedOnArrival(group))
 	if near == "" {
 		return ""
 	}
