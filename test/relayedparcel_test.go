@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
@@ -22,7 +23,10 @@ func TestAMoveEndsThoughItsTwoLeadersCannotReachEachOther(t *testing.T) {
 			}
 			return nil
 		})
-		must(t, f.Network.Partition([]string{source.Host}, []string{target.Host}))
+		// Each host also has a follower of the other's group, which must go on serving. So only the parcel's port is cut.
+		_, port, err := fleet.SplitAddr(fleet.HTTPAddr(f.Config.Addr(1, target.Slot)))
+		must(t, err)
+		must(t, f.Network.DropToPort(source.Host, target.Host, port))
 		f.MustRun("move", "--hash-slots", "0-9", "--to", "1", "--timeout", f.Patience.String())
 		if census := admin.NewClient(f.Config).Census(t.Context()); len(census.Frozen) > 0 || census.Map.Owner(0) != 1 {
 			t.Errorf("group %d has the hash slots, and %v are frozen", census.Map.Owner(0), census.Frozen)

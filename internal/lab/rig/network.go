@@ -162,6 +162,11 @@ func (n *Network) Drop(from, to []string) error {
 	return runIP(localSpawner(), rules...)
 }
 
+// DropToPort is like Drop, for the packets from one host to one TCP port of another.
+func (n *Network) DropToPort(from, to string, port int) error {
+	return n.Drop([]string{from}, []string{fmt.Sprintf("%s ipproto tcp dport %d", to, port)})
+}
+
 // Partition silently loses every packet between two sets of hosts.
 func (n *Network) Partition(a, b []string) error {
 	return errors.Join(n.Drop(a, b), n.Drop(b, a))
