@@ -13,7 +13,7 @@ Seven testers, all models, each had 20 to 50 minutes on three or four cores of a
 | the fixes of recoveries and levels | 4 | 23,168 writes through seven upgrades and rollbacks, and ten random salvages |
 
 ## Fixes that no tester has tried
-These are the mends of those testers' own finds: the count of a first zone's voters, the check of each step of a plan, the draining of a hung-up pipeline, the pace of a learner, late acknowledgements of snapshots, the fresh comparison of clocks, the retirement of a far voter, and the horizon of a new record.
+These are the mends of those testers' own finds: the count of a first zone's voters, the check of each step of a plan, the draining of a hung-up pipeline, the pace of a learner, late acknowledgements of snapshots, the fresh comparison of clocks, the retirement of a far voter, the ceilings of a new record, and the far voters of a group that is moving.
 No tester's run was short enough of memory to make a leader give up its laggards; only the first finder's script did that.
 
 ## Scripts that were adapted

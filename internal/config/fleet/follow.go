@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -96,7 +97,7 @@ func (cr *Credentials) GroupKey() ed25519.PrivateKey { return cr.Layout().GroupK
 func (cr *Credentials) HintKey() []byte { return cr.Layout().HintKey }
 
 // RereadLayout is like Layout, but first looks whether the files have changed. The pointer
-// changes only with the digest, a grow or a key. Files that are missing, damaged or older are ignored.
+// changes only with the digest, the zones, a move or a key. Files that are missing, damaged or older are ignored.
 // New keys are taken once routes.pub and its own group's key agree.
 func (cr *Credentials) RereadLayout() *Layout {
 	f := &cr.layout
@@ -123,7 +124,7 @@ func (cr *Credentials) RereadLayout() *Layout {
 		return old
 	}
 	if l.Digest != old.Digest || l.RollCall != old.RollCall || l.UnmarkedWrites != old.UnmarkedWrites || l.AcceptsSharing != old.AcceptsSharing ||
-		l.renderZones() != old.renderZones() || l.renderTwoSites() != old.renderTwoSites() ||
+		l.renderZones() != old.renderZones() || l.renderTwoSites() != old.renderTwoSites() || !maps.Equal(l.SecondHomes, old.SecondHomes) ||
 		!slices.Equal(l.HintKey, old.HintKey) || !l.ChangingSince.Equal(old.ChangingSince) {
 		f.current.Store(l)
 	}

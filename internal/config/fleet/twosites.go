@@ -211,9 +211,11 @@ func (c *Config) crossedAt(group int) string {
 	return near
 }
 
-// crossedOnArrival is crossedAt once the group's move has ended, or "" if it has none. A stand-in is no move.
+// crossedOnArrival is crossedAt once its move has ended, for a group that no zone has a majority of yet. A stand-in is no move.
 func (c *Config) crossedOnArrival(group int) string {
 	if !c.mayCross() || witness.Is(group) {
+		return ""
+	} else if _, voters := c.majorityZone(group); voters > 0 {
 		return ""
 	}
 	for v := range VotersOf(group, group+1) {

@@ -84,6 +84,16 @@ func TestARunningVoterLearnsOfACorrectedZone(t *testing.T) {
 	}
 }
 
+func TestARunningVoterLearnsThatAMoveHasBegun(t *testing.T) {
+	c := must(Init(t.TempDir(), Options{Groups: 1, Hosts: zonedHosts(6, 3)}))
+	cr, v := must(c.Credentials(0, 0)), Voter{0, 1}
+	next := must(c.WithSecondHomes(Relocation{v, HostOf(c.Addr(0, 1)), HostOf(c.Addr(0, 2))}))
+	ok(t, c.Publish(t.Context(), "move", next))
+	if got := cr.RereadLayout().SecondHome(v); got != next.SecondHome(v) {
+		t.Errorf("[uncrossed] it has the second home %q", got)
+	}
+}
+
 func TestNoNameMeansBothAHostAndAZone(t *testing.T) {
 	_, err := ParseHosts([]string{"a@east", "east@west"})
 	wantError(t, err, "a host and a zone")

@@ -242,6 +242,7 @@ func (s *server) order(_ http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, refusal{http.StatusForbidden, orders.ErrUnauthorized.Error()}
 	}
 	s.auditOrder(r, signer, string(order.Kind))
+	s.credentials.RereadLayout() // a move may change who is far, and its order follows its file at once
 	return ask(r.Context(), s, commandTimeout, func(answer func([]byte, error)) {
 		err := s.voter.Obey(s.loop.Now(), order)
 		if err != nil {

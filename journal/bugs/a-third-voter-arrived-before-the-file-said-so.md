@@ -1,0 +1,21 @@
+# A group's third voter arrived in a zone before the file said so
+
+**Found by** a developer (a model), from reading, and then shown on real processes.
+
+**How it showed.** `host remove` was replacing the first of two zones by a new one, north, and was killed just after a group's third voter had been seated there. North was cut off from the other data hosts, confirmed six writes, and was destroyed. All six were lost, in each of five runs.
+
+**Cause.** Whether a group waits for a far voter goes by its homes in `fleet.toml`, which change only when a round of moves ends. Until then the file had two voters in north, two in west and one in east, and so no zone to wait for.
+
+**Fix.** A group waits for a far voter from the start of the move that gives a zone its third. The leader rereads the file before it takes an order. In three runs north confirmed nothing alone, and `recover` lost nothing.
+
+The first version passed its test and lost the same six writes. A running voter took up a new file only if the homes had changed, and so never saw a move that had only begun.
+
+**Cost.** None before the voter is seated, since a majority then has a far voter anyway. Voters take up the file once more in each round.
+A second reader (a model) showed that the rule, if it also applied to a group with four voters in a zone, would make that depend on its only far voter. So it applies only where no zone has a majority yet.
+
+**What remains,** from reading.
+
+- A move that passes the majority from one zone straight to the other keeps the old rule until its round ends. Both ends are crossed only if the witnesses have a majority in neither zone. To go by the roster's seat for the moving slot would mend that.
+- A voter that takes the lead before it has reread the file lacks the rule until it does.
+
+**Tests.** `TestAGroupWaitsForAFarVoterBeforeAZoneGetsItsThird` and `TestARunningVoterLearnsThatAMoveHasBegun`.
