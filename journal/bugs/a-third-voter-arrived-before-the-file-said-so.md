@@ -12,6 +12,7 @@ The first version passed its test and lost the same six writes. A running voter 
 
 **Cost.** None before the voter is seated, since a majority then has a far voter anyway. Voters take up the file once more in each round.
 A second reader (a model) showed that the rule, if it also applied to a group with four voters in a zone, would make that depend on its only far voter. So it applies only where no zone has a majority yet.
+Another reader foresaw a wait while the first voter of a new second zone is copied, if that slot's home is still in the lost zone. A real `host remove --gone` did not go that way, since it first makes homes of the stand-ins. It could if none had been seated.
 
 **What remains,** from reading.
 
