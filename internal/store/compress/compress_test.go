@@ -37,7 +37,7 @@ func TestDecodingGivesBackTheText(t *testing.T) {
 				spans = append(spans, Span{from, len(text), 5 * window})
 			}
 		}
-		e.Thorough = rapid.Bool().Draw(t, "thorough")
+		e.Thorough, e.SeeksMore = rapid.Bool().Draw(t, "thorough"), rapid.Bool().Draw(t, "seeks more")
 		compressed := e.Append(nil, text, spans)
 		if got, err := d.Decode(compressed, len(text)); err != nil || !bytes.Equal(got, text) {
 			t.Fatalf("got %q, %v", got, err)

@@ -127,6 +127,21 @@ func TestNothingIsCompressedForBuildsThatCouldNotReadIt(t *testing.T) {
 	}
 }
 
+// Random digits have no repeats, so only Huffman codes can shorten them.
+func TestOnlyAnEntryOfADiskBlockOrMoreHasHuffmanCodes(t *testing.T) {
+	for digits, wantCodes := range map[int]bool{diskBlock / 2: false, 2 * diskBlock: true} {
+		writes := encodeOps(setOp("a", fmt.Appendf(nil, "%x", randomBytes(1, digits/2))))
+		got, want := compressibleStore(), compressibleStore()
+		entry, _ := new(Compressor).Compress(got, writes, &Proposal{Round: 1})
+		if hasCodes := entry != nil && len(entry) < digits*3/4; hasCodes != wantCodes {
+			t.Fatalf("%d digits take %d bytes", digits, len(entry))
+		}
+		if want.Apply(writes); wantCodes && (CheckEntry(entry) != nil || got.ApplyEntry(entry, func() {}) || !sameState(got, want)) {
+			t.Error("the entry is refused, or has another effect")
+		}
+	}
+}
+
 func TestNoiseIsSeldomTriedAndNeverGrows(t *testing.T) {
 	s, c, tries := compressibleStore(), new(Compressor), 0
 	for round := range uint64(640) {
