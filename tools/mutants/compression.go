@@ -9,7 +9,7 @@ var compressionMutants = []mutant{
 		{"store/session/expand.go", "e.version != d.Number()^op.Fence", "d.Number() > 1<<63"},
 	}},
 	{"compressed entries are believed", "store/session.TestAMalformedCompressedEntryIsRefused", []edit{
-		{"store/session/check.go", "return checkCompressed(d.Rest())", "return nil"},
+		{"store/session/check.go", "return checkCompressed(d.Rest())", "return nil, nil"},
 	}},
 	{"entries are compressed beside an older build", "store/session.TestNothingIsCompressedForBuildsThatCouldNotReadIt", []edit{
 		{"store/session/compressor.go", "s.level < CompressionLevel || ", ""},

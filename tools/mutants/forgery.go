@@ -16,7 +16,7 @@ var forgeryMutants = []mutant{
 		{"protocol/voter/plausible.go", "!m.isPlausible(msg)", "false"},
 	}},
 	{"a seated voter's entries are believed", "TestAMalformedEntryIsRefusedAndTheGroupGoesOn", []edit{
-		{"protocol/voter/plausible.go", "replica.CheckEntries(msg.GetEntries())", "replica.CheckEntries(nil)"},
+		{"protocol/voter/plausible.go", "replica.Decode(msg.GetEntries())", "replica.Decode(nil)"},
 	}},
 	{"a log may begin without a founding", "TestALearnerThatAwaitsItsSnapshotTakesNoEntries", []edit{
 		{"protocol/voter/plausible.go", "msg.GetIndex() > 0 && ", ""},

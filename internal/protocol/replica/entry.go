@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -73,20 +72,16 @@ const maxChange, maxBasis = 8 << 10, 64
 
 // CheckEntries verifies that any replica can apply some entries. Those from a peer or a disk must pass it first.
 func CheckEntries(entries []*pb.Entry) error {
-	for _, e := range entries {
-		if err := checkEntry(e); err != nil {
-			return fmt.Errorf("entry %d: %w", e.GetIndex(), err)
-		}
+	decoded, err := Decode(entries)
+	for _, d := range decoded {
+		d.outline.Free()
 	}
-	return nil
+	return err
 }
 
-func checkEntry(e *pb.Entry) error {
-	data := e.GetData()
-	if e.GetType() == pb.EntryNormal {
-		return session.CheckEntry(data[min(len(data), HeaderSize):])
-	}
-	if e.GetType() == pb.EntryConfChange && len(data) <= maxChange {
+// checkChange verifies an entry that is not an ordinary one.
+func checkChange(e *pb.Entry) error {
+	if e.GetType() == pb.EntryConfChange && len(e.GetData()) <= maxChange {
 		if change, ok := changeIn(e); ok && len(change.Basis) <= maxBasis {
 			return change.Subject.Check()
 		}

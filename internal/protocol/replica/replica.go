@@ -33,7 +33,8 @@ type Replica struct {
 	// Void is the index of the last entry that this process has found void, or zero. See [session.Store.ApplyEntry].
 	Void uint64
 
-	source source
+	source   source
+	expected expected
 }
 
 // New returns a replica that has applied nothing.
@@ -58,7 +59,7 @@ func (r *Replica) Apply(e *pb.Entry) *pb.ConfChange {
 		return cc
 	}
 	if h, writes, ok := r.Open(e); ok {
-		if r.Sessions.ApplyEntry(writes, func() { r.Enter(h) }) {
+		if r.Sessions.ApplyDecoded(writes, r.expected.take(e), func() { r.Enter(h) }) {
 			r.Void = r.Applied.Index
 		}
 	}

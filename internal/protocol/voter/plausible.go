@@ -13,13 +13,15 @@ import (
 // anything, so each message is checked first. That takes the receiver's log, which message.Parse lacks.
 // An append with an entry that could not be applied is dropped too, so no such entry is ever stored or committed.
 
-// objection says why a message must not reach Raft, or returns nil.
+// objection says why a message must not reach Raft, or returns nil. It keeps what it decodes, for applying.
 func (m *member) objection(msg *pb.Message) error {
 	switch {
 	case !m.isPlausible(msg):
 		return errImplausible
 	case msg.GetType() == pb.MsgApp:
-		return replica.CheckEntries(msg.GetEntries())
+		decoded, err := replica.Decode(msg.GetEntries())
+		m.Expect(decoded)
+		return err
 	}
 	return nil
 }

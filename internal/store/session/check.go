@@ -18,6 +18,14 @@ import (
 
 // CheckEntry verifies that [CutLevel], [CutTerms] and [Store.ApplyEntry] can take some encoded ops.
 func CheckEntry(ops []byte) error {
+	outline, err := DecodeEntry(ops)
+	outline.Free()
+	return err
+}
+
+// DecodeEntry is CheckEntry for a caller that will apply the entry. It returns the outline of the
+// writes if they are compressed, and otherwise nil. Any goroutine may call it.
+func DecodeEntry(ops []byte) (*Outlined, error) {
 	var op Op
 	d := newDecoder(ops)
 	for _, kind := range [...]Kind{Raise, Remember} {
@@ -25,7 +33,7 @@ func CheckEntry(ops []byte) error {
 			d.fields(&op)
 		}
 		if op.Kind == Raise && op.Limit > NewestLevel {
-			return fmt.Errorf("it has feature level %d, and this build has only %d: upgrade this voter", op.Limit, NewestLevel)
+			return nil, fmt.Errorf("it has feature level %d, and this build has only %d: upgrade this voter", op.Limit, NewestLevel)
 		}
 	}
 	if isCompressed(d.Rest()) {
@@ -33,10 +41,10 @@ func CheckEntry(ops []byte) error {
 	}
 	for d.More() {
 		if err := d.check(&op); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return need(!d.Failed(), errCutShort)
+	return nil, need(!d.Failed(), errCutShort)
 }
 
 // check decodes the next op, and verifies it.

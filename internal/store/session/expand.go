@@ -1,7 +1,6 @@
 package session
 
 import (
-	"errors"
 	"sync"
 
 	"example.com/muster/internal/store/compress"
@@ -27,62 +26,6 @@ const (
 // CompressionLevel is the feature level from which entries and snapshots may be compressed.
 const CompressionLevel = SeventhLevel
 
-// An expander is memory for expanding an entry.
-type expander struct {
-	compress.Decoder
-	writes, value []byte
-}
-
-var expanders = sync.Pool{New: func() any { return new(expander) }}
-
-func isCompressed(writes []byte) bool { return len(writes) > 0 && writes[0] == compressedMark }
-
-// outline returns the outline of compressed writes, and the most that those may expand to.
-func (x *expander) outline(writes []byte) (outline []byte, limit int, err error) {
-	d := newDecoder(writes[1:])
-	limit = min(maxExpansion*len(writes), compress.MaxText)
-	outline, err = x.Decode(d.Bytes(), limit)
-	return outline, limit, err
-}
-
-// Outline returns an entry's checked writes in a form in which all but their values can be searched for.
-func Outline(writes []byte) []byte {
-	if isCompressed(writes) {
-		writes, _, _ = new(expander).outline(writes)
-	}
-	return writes
-}
-
-var errDiff = errors.New("a diff is malformed, or stands for too much")
-
-// checkCompressed is CheckEntry's part for compressed writes.
-func checkCompressed(writes []byte) error {
-	x := expanders.Get().(*expander)
-	defer expanders.Put(x)
-	outline, left, err := x.outline(writes)
-	if err != nil {
-		return err
-	}
-	var op Op
-	for d := newDecoder(outline); d.More(); {
-		isDiffed, before := d.cutDiffMark(), len(d.Rest())
-		if err := d.check(&op); err != nil {
-			return err
-		}
-		left -= before - len(d.Rest())
-		if isDiffed {
-			diff := newDecoder(op.Value)
-			diff.Number()
-			size, ok := compress.SizeAfter(diff.Rest())
-			if !ok || diff.Failed() || size > MaxValue || !op.Kind.storesValue() {
-				return errDiff
-			}
-			left -= size - len(op.Value) - 2 // their lengths take one to three bytes
-		}
-	}
-	return need(left >= 0, compress.ErrMalformed)
-}
-
 func (d *decoder) cutDiffMark() bool {
 	if d.Rest()[0] != diffMark {
 		return false
@@ -91,23 +34,33 @@ func (d *decoder) cutDiffMark() bool {
 	return true
 }
 
+// An expander is memory for expanding an entry.
+type expander struct{ writes, value []byte }
+
+var expanders = sync.Pool{New: func() any { return new(expander) }}
+
 // ApplyEntry calls enter, and then performs an entry's writes, unless it is void. They must have passed [CheckEntry].
 func (s *Store) ApplyEntry(writes []byte, enter func()) (isVoid bool) {
+	return s.ApplyDecoded(writes, nil, enter)
+}
+
+// ApplyDecoded is ApplyEntry for a caller that may have kept what [DecodeEntry] returned for this entry. It frees that.
+func (s *Store) ApplyDecoded(writes []byte, o *Outlined, enter func()) (isVoid bool) {
 	if isCompressed(writes) {
+		if o == nil {
+			o = mustOutline(writes)
+		}
 		x := expanders.Get().(*expander)
 		defer expanders.Put(x)
-		writes, isVoid = s.expand(x, writes)
+		writes, isVoid = s.expand(x, o.outline)
+		o.Free()
 	}
 	enter()
 	s.Apply(writes)
 	return isVoid
 }
 
-func (s *Store) expand(x *expander, writes []byte) (_ []byte, isVoid bool) {
-	outline, _, err := x.outline(writes)
-	if err != nil {
-		panic("session: an entry that has passed its check cannot be expanded")
-	}
+func (s *Store) expand(x *expander, outline []byte) (_ []byte, isVoid bool) {
 	x.writes = x.writes[:0]
 	for d := newDecoder(outline); d.More() && !isVoid; {
 		var isDiffed [lookahead]bool
