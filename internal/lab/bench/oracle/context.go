@@ -91,8 +91,9 @@ func kindOf(part int) int {
 // appendPart includes the start of the context in its first part, and the end in its last.
 func (c context) appendPart(buf []byte, part int) []byte {
 	if part == 0 {
-		buf = appendHex(append(buf, contextStart...), c.stamp, 16)
-		buf = append(appendHex(buf, uint64(c.parts), 4), '"')
+		buf = binary.LittleEndian.AppendUint64(append(buf, contextStart...), hexDigits(c.stamp>>32))
+		buf = binary.LittleEndian.AppendUint64(buf, hexDigits(c.stamp))
+		buf = append(binary.LittleEndian.AppendUint32(buf, uint32(hexDigits(uint64(c.parts))>>32)), '"')
 	}
 	own, write := newNoise(c.identity, 0, part), newNoise(c.identity, c.stamp, 0)
 	luck := write.next()

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -21,7 +22,6 @@ import (
 type template struct {
 	fields []field
 	end    literal
-	room   int // is enough to fill it
 	usual  int // its mean length when filled
 }
 
@@ -41,12 +41,12 @@ var (
 )
 
 type field struct {
-	before literal // the text that leads up to it
 	form   form
-	n      int
-	words  []literal
 	shared bool
 	pace   int
+	n      int
+	words  []literal
+	before literal // the text that leads up to it
 }
 
 type form uint8
@@ -63,13 +63,11 @@ const (
 var forms = map[string]form{"hex": hexadecimal, "digits": decimal, "number": number, "uuid": uuid, "part": partNumber}
 
 func compile(text string) (t template) {
-	const longestNumber = 20
-	for t.room = len(text) + slack; strings.Contains(text, "<"); {
+	for strings.Contains(text, "<") {
 		before, rest, _ := strings.Cut(text, "<")
 		inside, rest, _ := strings.Cut(rest, ">")
 		f := compileField(before, strings.Fields(inside))
 		t.fields, text = append(t.fields, f), rest
-		t.room += map[form]int{hexadecimal: f.n, decimal: f.n, number: longestNumber, uuid: 36, partNumber: longestNumber}[f.form]
 	}
 	t.end = literalOf(text)
 	const samples = 256
@@ -102,8 +100,8 @@ func compileField(before string, terms []string) field {
 // fill draws each field from the source of its pace.
 func (t *template) fill(buf []byte, part int, sources *[paces]noise) []byte {
 	start := len(buf)
-	buf = slices.Grow(buf, t.room)
-	out, at := buf[start:start+t.room], 0
+	buf = slices.Grow(buf, len(sheet{}))
+	out, at := (*sheet)(buf[start:cap(buf)]), 0
 	for i := range t.fields {
 		f := &t.fields[i]
 		source := &sources[f.pace]
@@ -119,24 +117,22 @@ func (t *template) fill(buf []byte, part int, sources *[paces]noise) []byte {
 			}
 			at = putHex(out, at, x, n)
 		case decimal:
-			digits := out[at : at+f.n]
-			for i := range digits {
-				var digit uint64
-				digit, x = bits.Mul64(x, 10)
-				digits[i] = '0' + byte(digit)
+			for i := 0; i < f.n; i += 8 {
+				var digits uint64
+				digits, x = bits.Mul64(x, eightDigits)
+				out.putWord(at+i, decimalDigits(digits)+'0'*ones)
 			}
 			at += f.n
 		case number:
-			at = putNumber(out, at, x>>(64-f.n))
+			at = putNumber(out, at, x>>(uint(64-f.n)%64))
 		case uuid:
 			y := source.next()
-			id := (*[36 + slack]byte)(out[at:])[:]
-			putHex(id, 0, x, 8)
-			putHex(id, 9, x>>32, 4)
-			putHex(id, 15, x>>48, 3)
-			putHex(id, 19, y>>50|0x8000, 4)
-			at += putHex(id, 24, y, 12)
-			id[8], id[13], id[14], id[18], id[23] = '-', '-', '4', '-', '-'
+			for i, digits := range [...]uint64{x, x >> 32, x>>48&0xfff | 0x4000, y>>50 | 0x8000} {
+				at = putHex(out, at, digits, max(8-4*i, 4))
+				out.from(at)[0] = '-'
+				at++
+			}
+			at = putHex(out, at, y, 12)
 		case word:
 			choice, _ := bits.Mul64(x, uint64(len(f.words)))
 			at = f.words[choice].put(out, at)
@@ -147,42 +143,51 @@ func (t *template) fill(buf []byte, part int, sources *[paces]noise) []byte {
 	return buf[:start+t.end.put(out, at)]
 }
 
-// Each piece is put in place in whole words, which takes no call. So it may write up to slack bytes past its end.
-const slack = 16
+// A sheet is the room for one filled template, which must be shorter than sheetSize. Each piece is put
+// in place in whole words, which takes no call and no check of bounds. So it may write up to slack bytes past its end.
+type sheet [sheetSize + slack]byte
 
-// A literal is text that is padded for that.
+const sheetSize, slack = 1024, 96
+
+func (s *sheet) from(at int) *[slack]byte { return (*[slack]byte)(s[at&(sheetSize-1):]) }
+
+func (s *sheet) putWord(at int, word uint64) { binary.LittleEndian.PutUint64(s.from(at)[:], word) }
+
+// A literal is text that is padded for that. Most fit in the head.
 type literal struct {
-	blocks [][slack]byte
 	length int
+	head   [32]byte
+	tail   [slack - 32]byte
 }
 
 func literalOf(text string) literal {
-	l := literal{make([][slack]byte, (len(text)+slack-1)/slack), len(text)}
-	for i := range l.blocks {
-		copy(l.blocks[i][:], text[i*slack:])
-	}
-	return l
+	var padded [slack]byte
+	copy(padded[:len(text)], text)
+	return literal{len(text), [32]byte(padded[:]), [slack - 32]byte(padded[32:])}
 }
 
 // put returns where the text ends, as do those below.
-func (l *literal) put(out []byte, at int) int {
-	for i := range l.blocks {
-		*(*[slack]byte)(out[at+i*slack:]) = l.blocks[i]
+func (l *literal) put(out *sheet, at int) int {
+	to, head := out.from(at), l.head
+	*(*[32]byte)(to[:]) = head
+	if l.length > len(head) {
+		copy(to[len(head):], l.tail[:])
 	}
 	return at + l.length
 }
 
+const eightDigits = 100_000_000
+
 // putNumber puts one of up to 16 decimal digits.
-func putNumber(out []byte, at int, n uint64) int {
-	const half = 100_000_000
-	if n >= half {
-		at = putNumber(out, at, n/half)
-		binary.LittleEndian.PutUint64(out[at:], decimalDigits(n%half)+'0'*ones)
+func putNumber(out *sheet, at int, n uint64) int {
+	if n >= eightDigits {
+		at = putNumber(out, at, n/eightDigits)
+		out.putWord(at, decimalDigits(n%eightDigits)+'0'*ones)
 		return at + 8
 	}
 	digits := decimalDigits(n)
 	zeros := bits.TrailingZeros64(digits|1<<56) / 8
-	binary.LittleEndian.PutUint64(out[at:], digits>>(8*zeros)+'0'*ones)
+	out.putWord(at, digits>>(8*zeros&63)+'0'*ones)
 	return at + 8 - zeros
 }
 
@@ -197,26 +202,25 @@ func decimalDigits(n uint64) uint64 {
 	return tens | (twos-10*tens)<<8
 }
 
-// putHex puts the last n digits of x, where n is at most 16.
-func putHex(out []byte, at int, x uint64, n int) int {
-	x <<= 64 - 4*n
-	binary.BigEndian.PutUint64(out[at:], hexDigits(x>>32))
+// putHex puts the last n digits of x, where n is from 1 to 16.
+func putHex(out *sheet, at int, x uint64, n int) int {
+	x <<= uint(64-4*n) % 64
+	out.putWord(at, hexDigits(x>>32))
 	if n > 8 {
-		binary.BigEndian.PutUint64(out[at+8:], hexDigits(x&0xffffffff))
+		out.putWord(at+8, hexDigits(x))
 	}
 	return at + n
 }
 
-func appendHex(buf []byte, x uint64, n int) []byte {
-	var digits [16]byte
-	return append(buf, digits[:putHex(digits[:], 0, x, n)]...)
+// hexDigits spreads the eight digits of the low 32 bits over as many bytes, the first in the lowest.
+func hexDigits(x uint64) uint64 {
+	t := &hexPairs
+	return uint64(t[byte(x>>24)]) | uint64(t[byte(x>>16)])<<16 | uint64(t[byte(x>>8)])<<32 | uint64(t[byte(x)])<<48
 }
 
-// hexDigits spreads 32 bits over eight bytes, and turns each into its digit. Package hex makes two at a time.
-func hexDigits(x uint64) uint64 {
-	x = (x<<16 | x) & 0x0000ffff0000ffff
-	x = (x<<8 | x) & 0x00ff00ff00ff00ff
-	x = (x<<4 | x) & (0x0f * ones)
-	letters := (x + 6*ones) >> 4 & ones
-	return x + '0'*ones + letters*('a'-'9'-1)
-}
+var hexPairs = func() (pairs [256]uint16) {
+	for b := range pairs {
+		pairs[b] = binary.LittleEndian.Uint16(hex.AppendEncode(nil, []byte{byte(b)}))
+	}
+	return pairs
+}()
