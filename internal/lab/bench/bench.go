@@ -97,7 +97,7 @@ func New(store Store, load Load, progress io.Writer) (*Bench, error) {
 }
 
 func (b *Bench) addLane(index, part int, hands []popularity, firstConnection, connections int) {
-	group, keys := b.load.Groups[index], len(hands[part])
+	group, keys := b.load.Groups[index], len(hands[part].cells)
 	l := &lane{load: &b.load, samples: samples{group: index}, names: keyNames{
 		prefix: b.keyPrefix(group),
 		group:  group, part: part, parts: len(hands),
@@ -106,7 +106,7 @@ func (b *Bench) addLane(index, part int, hands []popularity, firstConnection, co
 		Keys: keys, Identity: l.names.identity, FirstStamp: uint64(time.Now().UnixNano()), TTL: b.load.TTL,
 		Aliases: !b.load.Plain, Empty: b.load.NewFleet,
 	})
-	l.mix = mix{load: &b.load, oracle: l.oracle, popular: newDraws(hands[part]), keys: make([]keyUse, keys)}
+	l.mix = mix{load: &b.load, readShare: b.load.readShare(), oracle: l.oracle, popular: &draws{popularity: hands[part]}, keys: make([]keyUse, keys)}
 	l.mix.anyKey() // whose first is not drawn
 	l.client = b.store.Open(ClientConfig{
 		Group: group, Connections: connections, FirstConnection: firstConnection,
@@ -124,7 +124,7 @@ func (b *Bench) keyPrefix(group int) string {
 	return b.store.KeyPrefix(group) + b.load.valuesName() + "a:"
 }
 
-func (b *Bench) shareOf(l *lane) float64 { return l.mix.popular.share() / float64(len(b.load.Groups)) }
+func (b *Bench) shareOf(l *lane) float64 { return l.mix.popular.share / float64(len(b.load.Groups)) }
 
 func (b *Bench) pace(first int) {
 	ticker := time.NewTicker(b.load.Tick)

@@ -17,11 +17,12 @@ const expiryGrace = 100 * time.Millisecond
 // expiries fall on all sessions alike. Were they to follow popularity too, the hottest keys would
 // often have a new fence in flight, and five times as many writes would be cheap failures.
 type mix struct {
-	load    *Load
-	oracle  *oracle.Oracle
-	popular *draws
-	drawn   int // by anyKey, for its next call
-	keys    []keyUse
+	load      *Load
+	readShare float64
+	oracle    *oracle.Oracle
+	popular   *draws
+	drawn     int // by anyKey, for its next call
+	keys      []keyUse
 	// The keys to create again: those deleted, and those that will have expired by some time.
 	deleted, expiring queue[vacancy]
 }
@@ -36,7 +37,7 @@ type vacancy struct {
 	from time.Duration
 }
 
-func (m *mix) reads() bool { return rand.Float64() < m.load.readShare() }
+func (m *mix) reads() bool { return rand.Float64() < m.readShare }
 
 func (m *mix) choose(now time.Duration) (oracle.Kind, int) {
 	if m.reads() {
