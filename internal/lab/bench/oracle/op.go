@@ -95,6 +95,7 @@ type Answer struct {
 	Owner          Owner         // Found
 	Life           uint64        // Found: what its aliases are named after, or 0 if it has none
 	Expires        bool          // Found: soon, as after an Expire
+	AsExpected     bool          // Found: the value matches its Op's Expected, and so Value is not needed
 	Value          []byte        // Found: the value. Rejected: the error's text. Never kept.
 	At             time.Duration // when it came, if that was before it is delivered; for the caller's use
 }
@@ -117,11 +118,13 @@ type Op struct {
 	Ahead   time.Duration // how long a create waits between reserving its aliases and writing; likewise
 	Repeat  bool          // a finished write sent once more, to see that the reply is the same
 
+	// Expected is of a write's value, or of the one that a read is most likely to find.
+	Expected Digest
+
 	// Doubtful is set by the caller once any attempt may have taken effect.
 	Doubtful bool
 
-	before   state  // the key's newest known state when the operation began
-	made     uint64 // the hash of a write's value
+	before   state // the key's newest known state when the operation began
 	finished bool
 	oldest   Ticket // the oldest operation then unfinished
 

@@ -28,8 +28,8 @@ type state struct {
 type history struct {
 	newest state    // no operation that begins from now on may see anything older
 	ended  position // the latest absence that a saved delete or create proves
-	// intact is the hash of the last value that was saved for the key, or was found to be intact. Making one again costs thirty times as much.
-	intact uint64
+	// intact is of the last value that was saved for the key, or was found to be intact. Making one again costs thirty times as much.
+	intact Digest
 
 	// Writes that may yet turn out to have been saved. One given up in doubt counts for good.
 	openFences  int32 // creates and handovers
@@ -107,7 +107,7 @@ func (o *Oracle) Begin(kind Kind, key int, now time.Duration) *Op {
 	h := &o.keys[key]
 	op := o.push(Op{
 		Kind: kind, Key: key, Stamp: o.config.FirstStamp + uint64(o.next),
-		Fence: h.newest.fence, Owner: h.newest.owner, Life: h.newest.life, before: h.newest,
+		Fence: h.newest.fence, Owner: h.newest.owner, Life: h.newest.life, before: h.newest, Expected: h.intact,
 	})
 	h.count(kind, +1)
 	switch kind {
@@ -126,22 +126,27 @@ func (o *Oracle) Begin(kind Kind, key int, now time.Duration) *Op {
 }
 
 // Made takes the value of a write, as AppendValue or AppendContext has made it.
-func (o *Oracle) Made(write *Op, value []byte) { write.made = xxh3.Hash(value) }
+func (o *Oracle) Made(write *Op, value []byte) {
+	write.Expected = Digest{xxh3.Hash(value), write.Stamp}
+}
 
-// isIntact judges a value that claims a stamp.
-func (o *Oracle) isIntact(key int, value []byte, stamp uint64) bool {
-	h, hash := &o.keys[key], xxh3.Hash(value)
-	if hash == h.intact {
-		return true
+// isIntact judges the value that a read has found, and returns the stamp that it claims.
+func (o *Oracle) isIntact(read *Op, a *Answer) (stamp uint64, intact bool) {
+	if a.AsExpected {
+		return read.Expected.stamp, true
 	}
-	if write := o.write(stamp); write != nil && write.Key == key && write.made == hash {
-		return true
+	h, seen := &o.keys[read.Key], Digest{xxh3.Hash(a.Value), StampOf(a.Value)}
+	if seen == h.intact {
+		return seen.stamp, true
 	}
-	intact := Intact(value, o.config.Identity(key))
+	if write := o.write(seen.stamp); write != nil && write.Key == read.Key && write.Expected == seen {
+		return seen.stamp, true
+	}
+	intact = Intact(a.Value, o.config.Identity(read.Key))
 	if intact {
-		h.intact = hash
+		h.intact = seen
 	}
-	return intact
+	return seen.stamp, intact
 }
 
 // Warm brings what is known of some keys into the cache. Their misses then overlap.
@@ -175,7 +180,7 @@ func (o *Oracle) Finish(a *Answer, now time.Duration) error {
 	err := o.judge(op, a, now)
 	op.finished = true
 	if a.Outcome == Saved && !op.Repeat {
-		o.keys[op.Key].intact = op.made
+		o.keys[op.Key].intact = op.Expected
 	}
 	for o.oldest < o.next && o.Op(o.oldest).finished {
 		o.oldest++

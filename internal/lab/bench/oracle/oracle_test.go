@@ -244,3 +244,23 @@ func TestValuesOfEverySizeAreIntact(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueThatWasExpectedIsStillJudgedByItsStamp(t *testing.T) {
+	s := newScript()
+	first := session(s.first, 10, 10).Value
+	if s.begin(Read).Expected.Matches(first) {
+		t.Error("a value was expected that had never been checked")
+	}
+	s.read(s.first, 10, 10)
+	early := s.begin(Read)
+	if !early.Expected.Matches(first) || early.Expected.Matches(first[:98]) {
+		t.Error("the read does not expect exactly the last value")
+	}
+	late := s.begin(Read)
+	s.save(s.begin(Update), 11, 10)
+	s.finish(early, Answer{Outcome: Found, Version: 10, Fence: 10, AsExpected: true})
+	s.finish(late, Answer{Outcome: Found, Version: 11, Fence: 10, AsExpected: true})
+	if len(s.faults) != 1 || s.faults[0] != Twice {
+		t.Errorf("the faults are %q", s.faults)
+	}
+}

@@ -36,9 +36,13 @@ func (o *Oracle) judge(op *Op, a *Answer, now time.Duration) error {
 	if fault == "" {
 		return nil
 	}
+	stamp := StampOf(a.Value)
+	if a.AsExpected {
+		stamp = op.Expected.stamp
+	}
 	return &Violation{fault, fmt.Sprintf(
 		"%v %x answered %v (version %d, fence %d, value %x); it began after version %d (fence %d, value %x, absent since: %t)",
-		op.Kind, op.Stamp, a.Outcome, a.Version, a.Fence, StampOf(a.Value),
+		op.Kind, op.Stamp, a.Outcome, a.Version, a.Fence, stamp,
 		op.before.position.version(), op.before.fence, op.before.stamp, op.before.position.absent())}
 }
 
@@ -98,9 +102,10 @@ func (o *Oracle) givenUp(h *history, op *Op, outcome Outcome) Fault {
 
 // found judges a read that returned a session.
 func (o *Oracle) found(h *history, read *Op, a *Answer, now time.Duration) Fault {
-	seen := state{at(a.Version), StampOf(a.Value), a.Fence, a.Owner, a.Life}
+	stamp, intact := o.isIntact(read, a)
+	seen := state{at(a.Version), stamp, a.Fence, a.Owner, a.Life}
 	switch {
-	case !o.isIntact(read.Key, a.Value, seen.stamp):
+	case !intact:
 		return Damaged
 	case read.ByAlias && seen.life != read.Life:
 		return Misdescribed

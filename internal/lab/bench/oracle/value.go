@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A value is a context (see context.go) or noise. Either describes itself. Noise is:
@@ -28,6 +30,12 @@ func AppendValue(buf []byte, identity, stamp uint64, size int) []byte {
 	}
 	return buf[:start+size]
 }
+
+// A Digest stands for a value that is known to be intact. The zero Digest matches none.
+type Digest struct{ hash, stamp uint64 }
+
+// Matches reports whether a value is that one. Another passes with a chance of one in 2^64.
+func (d Digest) Matches(value []byte) bool { return d.stamp != 0 && xxh3.Hash(value) == d.hash }
 
 // StampOf returns the stamp that a value claims, or 0 if it is too short to have one.
 func StampOf(value []byte) uint64 {

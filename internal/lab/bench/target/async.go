@@ -4,7 +4,8 @@ import (
 	"context"
 	"strconv"
 	"time"
-	"unsafe"
+
+	"github.com/zeebo/xxh3"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/bench"
@@ -28,17 +29,17 @@ type async struct {
 	calls []asked // by tag
 	free  []uint64
 
-	// Outcomes are checked some at a time, so that their misses of the cache overlap. Their values are copied meanwhile.
-	outcomes []client.Outcome[[]byte]
-	values   []byte
-	answers  []oracle.Answer
+	// Answers are checked some at a time, so that their misses of the cache overlap. Unexpected values are copied meanwhile.
+	values  []byte
+	answers []oracle.Answer
 }
 
 // asked is what is needed to read a call's outcome.
 type asked struct {
-	ticket oracle.Ticket
-	kind   oracle.Kind
-	key    string
+	ticket   oracle.Ticket
+	kind     oracle.Kind
+	keyHash  uint64
+	expected oracle.Digest
 }
 
 func newAsync(config bench.ClientConfig, clients []*client.Client, callers int) *async {
@@ -72,7 +73,7 @@ const usualAsyncCalls = 4096
 const untimedRun = 128
 
 func (a *async) Send(r *bench.Request) {
-	p, ctx, key := a.pipelines[a.turn], a.deadlines.For(r), string(r.Name)
+	p, ctx := a.pipelines[a.turn], a.deadlines.For(r)
 	a.sent++
 	if !r.Untimed || a.sent%untimedRun == 0 {
 		a.turn = (a.turn + 1) % len(a.pipelines)
@@ -81,30 +82,41 @@ func (a *async) Send(r *bench.Request) {
 		a.busy = append(a.busy, p)
 	}
 	cacheline.Prefetch(a.pipelines[a.turn])
-	switch tag, fence := a.tag(asked{r.Ticket, r.Kind, key}), int64(r.Fence); {
+	keyHash := xxh3.Hash(r.Name)
+	switch tag := a.tag(asked{r.Ticket, r.Kind, keyHash, r.Expected}); {
 	case r.ByAlias:
-		p.Lookup(ctx, tag, anyAlias(key, r.Life))
+		p.Lookup(ctx, tag, anyAlias(keyHash, r.Life))
 	case r.Kind == oracle.Read:
-		p.Get(ctx, tag, key)
+		p.Get(ctx, tag, string(r.Name))
+	default:
+		beginWrite(ctx, p, tag, r)
+	}
+}
+
+func beginWrite(ctx context.Context, p *client.Pipeline[[]byte], tag uint64, r *bench.Request) {
+	key, id := keyAndID(r)
+	switch fence, once := int64(r.Fence), client.IdempotencyKey(id); {
 	case r.Kind == oracle.Create && r.Life != 0:
 		options, _ := aliasOptions(key, r.Life)
 		p.Create(ctx, tag, key, ownerNames[r.Owner], r.Value, options...)
 	case r.Kind == oracle.Create:
-		p.Create(ctx, tag, key, ownerNames[r.Owner], r.Value, idOf(r))
+		p.Create(ctx, tag, key, ownerNames[r.Owner], r.Value, once)
 	case r.Kind == oracle.Update:
-		p.Update(ctx, tag, key, fence, r.Value, idOf(r))
+		p.Update(ctx, tag, key, fence, r.Value, once)
 	case r.Kind == oracle.Expire:
-		p.Update(ctx, tag, key, fence, r.Value, client.TTL(r.TTL), idOf(r))
+		p.Update(ctx, tag, key, fence, r.Value, client.TTL(r.TTL), once)
 	case r.Kind == oracle.Handover:
-		p.HandoverWith(ctx, tag, key, fence, ownerNames[r.Owner], r.Value, idOf(r))
+		p.HandoverWith(ctx, tag, key, fence, ownerNames[r.Owner], r.Value, once)
 	case r.Kind == oracle.Delete:
-		p.Delete(ctx, tag, key, fence, idOf(r))
+		p.Delete(ctx, tag, key, fence, once)
 	}
 }
 
-// idOf makes a write's stamp its ID, so that the generator can send it again.
-func idOf(r *bench.Request) client.Option {
-	return client.IdempotencyKey(strconv.FormatUint(r.Stamp, 16))
+// keyAndID makes a write's stamp its ID, so that the generator can send it again. The two take one allocation.
+func keyAndID(r *bench.Request) (key, id string) {
+	var room [64]byte
+	both := string(strconv.AppendUint(append(room[:0], r.Name...), r.Stamp, 16))
+	return both[:len(r.Name)], both[len(r.Name):]
 }
 
 func (a *async) tag(call asked) uint64 {
@@ -141,42 +153,35 @@ func (a *async) Flush() {
 	a.deliver()
 }
 
-// checkedAtOnce is how many outcomes are.
+// checkedAtOnce is how many answers are.
 const checkedAtOnce = 16
 
 func (a *async) collect(o *client.Outcome[[]byte]) {
-	cacheline.Prefetch(&a.calls[o.Tag])
-	a.values = append(a.values, o.Value...)
-	o.Value = a.values[len(a.values)-len(o.Value):]
-	a.outcomes = append(a.outcomes, *o)
-	if len(a.outcomes) == checkedAtOnce {
+	call := &a.calls[o.Tag]
+	a.free, a.answers = append(a.free, o.Tag), append(a.answers, oracle.Answer{})
+	answer := &a.answers[len(a.answers)-1]
+	if call.kind == oracle.Read {
+		*answer = readAnswer(call.keyHash, &o.Session, o.Err)
+	} else {
+		*answer = writeAnswer(o.Stamp, o.Err)
+	}
+	answer.Ticket, answer.At = call.ticket, bench.At(o.Ended)
+	if answer.Outcome == oracle.Found && call.expected.Matches(o.Value) {
+		answer.AsExpected, answer.Value = true, nil
+	} else if answer.Outcome == oracle.Found {
+		a.values = append(a.values, o.Value...)
+		answer.Value = a.values[len(a.values)-len(o.Value):]
+	}
+	if len(a.answers) == checkedAtOnce {
 		a.deliver()
 	}
 }
 
 func (a *async) deliver() {
-	if len(a.outcomes) == 0 {
-		return
+	if len(a.answers) > 0 {
+		a.config.Deliver(a.answers)
+		a.values, a.answers = a.values[:0], a.answers[:0]
 	}
-	for i := range a.outcomes {
-		call := &a.calls[a.outcomes[i].Tag]
-		cacheline.Prefetch(unsafe.StringData(call.key))
-	}
-	for i := range a.outcomes {
-		o := &a.outcomes[i]
-		call := &a.calls[o.Tag]
-		a.free = append(a.free, o.Tag)
-		var answer oracle.Answer
-		if call.kind == oracle.Read {
-			answer = readAnswer(call.key, o.Session, o.Err)
-		} else {
-			answer = writeAnswer(o.Stamp, o.Err)
-		}
-		answer.Ticket, answer.At = call.ticket, bench.At(o.Ended)
-		a.answers = append(a.answers, answer)
-	}
-	a.config.Deliver(a.answers)
-	a.outcomes, a.values, a.answers = a.outcomes[:0], a.values[:0], a.answers[:0]
 }
 
 func (a *async) Close() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -15,25 +14,38 @@ import (
 	"example.com/muster/internal/lab/bench/oracle"
 )
 
-// ownerNames has the name of each oracle.Owner, and ownerNumbers the reverse.
-var ownerNames, ownerNumbers = func() (names [oracle.Owners]string, numbers map[string]oracle.Owner) {
-	numbers = map[string]oracle.Owner{}
+const ownerPrefix = "amf-"
+
+// ownerNames has the name of each oracle.Owner.
+var ownerNames = func() (names [oracle.Owners]string) {
 	for n := range names {
-		names[n] = "amf-" + strconv.Itoa(n)
-		numbers[names[n]] = oracle.Owner(n)
+		names[n] = ownerPrefix + strconv.Itoa(n)
 	}
-	return names, numbers
+	return names
 }()
+
+// ownerNamed returns oracle.Owners, which owns nothing, for any other name.
+func ownerNamed(name string) oracle.Owner {
+	var n oracle.Owner
+	for i := len(ownerPrefix); i < len(name); i++ {
+		n = 10*n + oracle.Owner(name[i]-'0')
+	}
+	if n >= oracle.Owners || ownerNames[n] != name {
+		return oracle.Owners
+	}
+	return n
+}
 
 // perform makes one call. A write's ID is its stamp, so that the generator can send it again.
 func perform(ctx context.Context, c *client.Client, r *bench.Request) oracle.Answer {
-	store, key := client.Bytes(c), string(r.Name)
+	store := client.Bytes(c)
 	if r.Kind == oracle.Read {
-		return read(ctx, store, key, r.Op)
+		return read(ctx, store, string(r.Name), r.Op)
 	}
+	key, stampID := keyAndID(r)
 	var stamp client.Stamp
 	var err error
-	switch id, fence := idOf(r), int64(r.Fence); r.Kind {
+	switch id, fence := client.IdempotencyKey(stampID), int64(r.Fence); r.Kind {
 	case oracle.Create:
 		options := []client.Option{id}
 		if r.Life != 0 {
@@ -75,7 +87,7 @@ func withAliases(ctx context.Context, c *client.Client, key string, r *bench.Req
 func aliasOptions(key string, life uint64) (options []client.Option, names [bench.Aliases]string) {
 	options = append(make([]client.Option, 0, 2+bench.Aliases), lifetime)
 	for n := range names {
-		names[n] = alias(n, key, life)
+		names[n] = alias(n, xxh3.HashString(key), life)
 		options = append(options, client.Alias(names[n]))
 	}
 	return options, names
@@ -83,12 +95,14 @@ func aliasOptions(key string, life uint64) (options []client.Option, names [benc
 
 var lifetime = client.TTL(bench.Lifetime)
 
-var aliasKinds = [bench.Aliases]string{"bench:ip:", "bench:teid:", "bench:guti:"}
+const ipAlias, teidAlias, gutiAlias = "bench:ip:", "bench:teid:", "bench:guti:"
+
+var aliasKinds = [bench.Aliases]string{ipAlias, teidAlias, gutiAlias}
 
 // alias names one alias of a session. It has no hash tag, so as a rule it is in another group.
-func alias(n int, key string, life uint64) string {
+func alias(n int, keyHash, life uint64) string {
 	var room [48]byte
-	name := appendBase36(append(room[:0], aliasKinds[n]...), xxh3.HashString(key))
+	name := appendBase36(append(room[:0], aliasKinds[n]...), keyHash)
 	return string(appendBase36(append(name, '-'), life))
 }
 
@@ -124,60 +138,65 @@ var base36Values = func() (values [256]uint8) {
 	return values
 }()
 
-func anyAlias(key string, life uint64) string { return alias(rand.N(bench.Aliases), key, life) }
+func anyAlias(keyHash, life uint64) string { return alias(rand.N(bench.Aliases), keyHash, life) }
 
 // lifeOf returns what a session's aliases are named after, and whether it has either all of them or none.
-func lifeOf(s client.Info) (life uint64, ok bool) {
-	if len(s.Aliases) != bench.Aliases {
-		return 0, len(s.Aliases) == 0
+func lifeOf(keyHash uint64, aliases []string) (life uint64, ok bool) {
+	if len(aliases) != bench.Aliases {
+		return 0, len(aliases) == 0
 	}
-	end := s.Aliases[0][strings.LastIndexByte(s.Aliases[0], ':')+1:]
-	for _, kind := range aliasKinds {
-		if !slices.ContainsFunc(s.Aliases, func(a string) bool { return strings.HasPrefix(a, kind) && a[len(kind):] == end }) {
-			return 0, false
+	var ends [bench.Aliases]string
+	for _, a := range aliases {
+		switch {
+		case strings.HasPrefix(a, ipAlias):
+			ends[0] = a[len(ipAlias):]
+		case strings.HasPrefix(a, teidAlias):
+			ends[1] = a[len(teidAlias):]
+		case strings.HasPrefix(a, gutiAlias):
+			ends[2] = a[len(gutiAlias):]
 		}
 	}
-	first, second, _ := strings.Cut(end, "-")
-	hash, hasHash := parseBase36(first)
-	life, ok = parseBase36(second)
-	return life, ok && hasHash && hash == xxh3.HashString(s.Key)
+	dash := strings.IndexByte(ends[0], '-')
+	if dash < 0 || ends[1] != ends[0] || ends[2] != ends[0] {
+		return 0, false
+	}
+	hash, hasHash := parseBase36(ends[0][:dash])
+	life, ok = parseBase36(ends[0][dash+1:])
+	return life, ok && hasHash && hash == keyHash
 }
 
 func read(ctx context.Context, store *client.Store[[]byte], key string, op *oracle.Op) oracle.Answer {
 	var s client.Session[[]byte]
 	var err error
+	keyHash := xxh3.HashString(key)
 	if op.ByAlias {
-		s, err = store.Lookup(ctx, anyAlias(key, op.Life))
+		s, err = store.Lookup(ctx, anyAlias(keyHash, op.Life))
 	} else {
 		s, err = store.Get(ctx, key)
 	}
-	return readAnswer(key, s, err)
+	return readAnswer(keyHash, &s, err)
 }
 
-func readAnswer(key string, s client.Session[[]byte], err error) oracle.Answer {
+func readAnswer(keyHash uint64, s *client.Session[[]byte], err error) oracle.Answer {
 	switch {
 	case errors.Is(err, client.ErrNotFound):
 		return oracle.Answer{Outcome: oracle.Absent}
 	case err != nil:
 		return failure(err)
-	case s.Key != key:
+	case xxh3.HashString(s.Key) != keyHash:
 		return oracle.Answer{Outcome: oracle.Garbled}
 	}
-	return found(s)
+	return found(keyHash, s)
 }
 
-func found(s client.Session[[]byte]) oracle.Answer {
-	life, ok := lifeOf(s.Info)
+func found(keyHash uint64, s *client.Session[[]byte]) oracle.Answer {
+	life, ok := lifeOf(keyHash, s.Aliases)
 	if !ok || life != 0 && s.TTL == client.Forever {
 		return oracle.Answer{Outcome: oracle.Garbled}
 	}
-	owner, known := ownerNumbers[s.Owner]
-	if !known {
-		owner = oracle.Owners // which owns nothing
-	}
 	return oracle.Answer{
 		Outcome: oracle.Found, Value: s.Value, Version: uint64(s.Version), Fence: uint64(s.Fence),
-		Owner: owner, Life: life, Expires: s.TTL != client.Forever && s.TTL < bench.Lifetime/2,
+		Owner: ownerNamed(s.Owner), Life: life, Expires: s.TTL != client.Forever && s.TTL < bench.Lifetime/2,
 	}
 }
 

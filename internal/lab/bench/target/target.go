@@ -10,6 +10,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
@@ -164,7 +165,7 @@ func (f *Fleet) Consume(ctx context.Context, name string, expired func(string, *
 	consumer := client.Consumer[[]byte]{
 		Name: name, Prefix: "bench:",
 		Expired: func(_ context.Context, s client.Session[[]byte]) error {
-			a := found(s)
+			a := found(xxh3.HashString(s.Key), &s)
 			expired(s.Key, &a)
 			return nil
 		},
