@@ -311,6 +311,8 @@ func (f *file) Uncache() error {
 	return nil
 }
 
+func (f *file) EndReadAhead() {}
+
 // IsCold takes the page cache to hold only what the device lacks, unless the disk has AllCached.
 func (f *file) IsCold() bool {
 	f.mount.disk.mu.Lock()

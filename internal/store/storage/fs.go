@@ -60,8 +60,11 @@ type File interface {
 	// Sync makes the contents durable, but not the name.
 	Sync() error
 	// Uncache has later reads of what has been synced, or has failed to be, come from the device.
-	// Those through this handle ask it for no more than they read.
+	// It includes EndReadAhead.
 	Uncache() error
+	// EndReadAhead has reads through this handle ask the device for no more than they need.
+	// The kernel may otherwise put 16 MiB at once before the syncs of every voter on the disk.
+	EndReadAhead()
 	// IsCold reports whether none of the file is in the page cache, so that all that is read from now on is what the device has.
 	IsCold() bool
 	Stat() (Info, error)

@@ -175,9 +175,11 @@ func (f osFile) Sync() error {
 	return call("sync", f.Name(), func() error { return unix.Fdatasync(int(f.Fd())) })
 }
 
-// Uncache also ends this handle's read-ahead, by which the kernel may put 16 MiB at once before other voters' syncs.
+// EndReadAhead ignores a failure, which only costs time.
+func (f osFile) EndReadAhead() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
+
 func (f osFile) Uncache() error {
-	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) // it only costs time
+	f.EndReadAhead()
 	return call("fadvise", f.Name(), func() error { return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) })
 }
 

@@ -85,6 +85,7 @@ func (o *Writer) scrubNext(reader *audits) (finished bool, _ error) {
 		return true, nil
 	}
 	err := o.readAgain(f, func(file File, r *frameReader) (err error) {
+		file.EndReadAhead() // a large log is not in the page cache
 		if s.offset == 0 {
 			if s.passes%uncachedPasses == 0 {
 				_ = file.Uncache() // the cached bytes are still worth checking

@@ -1,6 +1,7 @@
 package timers
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -75,11 +76,20 @@ func (c *Clock) NextRosterRequest() Timer  { return c.after(c.Timing.Heartbeat /
 func (c *Clock) NextNameReview() Timer     { return c.after(c.Timing.Heartbeat / 2) }
 func (c *Clock) NextGreeting() Timer       { return c.after(c.Timing.Greet) }
 func (c *Clock) NextReprobe() Timer        { return c.after(c.Timing.Reprobe) }
-func (c *Clock) NextScrub() Timer          { return c.after(4 * c.Timing.PathCheck) }
+func (c *Clock) NextScrub() Timer          { return c.after(c.scrubGap()) }
 func (c *Clock) NextStampSync() Timer      { return c.after(c.Timing.PathCheck) }
 func (c *Clock) NextPathCheck() Timer      { return c.after(c.Timing.PathCheck) }
 func (c *Clock) NextLimitNotice() Timer    { return c.after(c.Timing.Progress) }
 func (c *Clock) NextProgressRecord() Timer { return c.after(c.Timing.Progress) }
+
+func (c *Clock) scrubGap() time.Duration { return 4 * c.Timing.PathCheck }
+
+// FirstScrub takes a voter's number in its fleet. Voters that start together may share a disk, and their reads would all reach it at once.
+// Multiples of the golden ratio spread any run of numbers evenly.
+func (c *Clock) FirstScrub(voter int) Timer {
+	_, early := math.Modf(float64(voter) * math.Phi)
+	return c.after(time.Duration((1 - early) * float64(c.scrubGap())))
+}
 
 // SightingLasts is how long a status goes on naming a process that has been heard of once. It outlasts the gap between two claims.
 func (c *Clock) SightingLasts() Timer { return c.after(10 * time.Second) }
