@@ -6,25 +6,25 @@ import (
 )
 
 // An Encoder appends replies to a buffer, in one version of the protocol.
+// It has four fields because Go keeps no larger struct in registers, and would copy it through memory for each call.
 type Encoder struct {
 	Buf   *[]byte
+	codec *Codec
 	resp3 bool
+	redirects
+}
+
+// redirects says how Moved answers.
+type redirects struct {
 	// NoRedirects has Moved answer TRYAGAIN, for a client that would take a redirect for success.
 	NoRedirects bool
 	// KeepWatcher has Moved answer CLUSTERDOWN, for a client that would follow a redirect and leave its WATCH behind.
 	KeepWatcher bool
 	// KeepBrackets has Moved write an IPv6 address as Go does, for the Go client. Redis writes no brackets.
 	KeepBrackets bool
-	codec        *Codec
 }
 
-func (e Encoder) line(kind byte, n int64) {
-	if 0 <= n && n <= 9 { // as most counts and many lengths are
-		*e.Buf = append(*e.Buf, kind, '0'+byte(n), '\r', '\n')
-		return
-	}
-	*e.Buf = append(strconv.AppendInt(append(*e.Buf, kind), n, 10), '\r', '\n')
-}
+func (e Encoder) line(kind byte, n int64) { *e.Buf = appendLine(*e.Buf, kind, n) }
 
 // Raw appends replies that are already encoded.
 func (e Encoder) Raw(b []byte) { *e.Buf = append(*e.Buf, b...) }
@@ -45,16 +45,12 @@ func (e Encoder) Pairs(n int) {
 }
 
 // Bulk appends a string of any bytes.
-func (e Encoder) Bulk(b []byte) {
-	e.line('$', int64(len(b)))
-	*e.Buf = append(append(*e.Buf, b...), '\r', '\n')
-}
+func (e Encoder) Bulk(b []byte) { *e.Buf = appendBulk(*e.Buf, b) }
 
 // Text appends each string as a bulk string.
 func (e Encoder) Text(each ...string) {
 	for _, s := range each {
-		e.line('$', int64(len(s)))
-		*e.Buf = append(append(*e.Buf, s...), '\r', '\n')
+		*e.Buf = appendBulk(*e.Buf, s)
 	}
 }
 

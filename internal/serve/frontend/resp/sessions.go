@@ -234,10 +234,10 @@ func replyList(e Encoder, res *session.Result, _ *Progress) {
 
 // state appends version, owner, fence and ttl_ms.
 func (e Encoder) state(s *session.Session) {
-	e.Integer(int64(s.Version))
-	e.Bulk(s.Owner)
-	e.Integer(int64(s.Fence))
-	e.Integer(e.timeLeft(s))
+	buf := appendLine(*e.Buf, ':', int64(s.Version))
+	buf = appendBulk(buf, s.Owner)
+	buf = appendLine(buf, ':', int64(s.Fence))
+	*e.Buf = appendLine(buf, ':', e.timeLeft(s))
 }
 
 // timeLeft returns the milliseconds until a session ends, by its TTL or by a timer, or -1.
@@ -278,8 +278,9 @@ func (e Encoder) description(s *session.Session, withValue bool) {
 }
 
 func (e Encoder) bulks(each [][]byte) {
-	e.Array(len(each))
+	buf := appendLine(*e.Buf, '*', int64(len(each)))
 	for _, b := range each {
-		e.Bulk(b)
+		buf = appendBulk(buf, b)
 	}
+	*e.Buf = buf
 }
