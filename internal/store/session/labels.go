@@ -59,18 +59,21 @@ func (ls Labels) Append(l Label) Labels {
 func (ls Labels) All() iter.Seq[Label] {
 	return func(yield func(Label) bool) {
 		for d := newDecoder(ls); d.More(); {
-			var l Label
+			// The fields stay apart until the call. Copying a Label that has just been filled in would stall the processor.
+			var kind, slot, token uint64
+			var name, value []byte
 			if rest := d.Rest(); isPlainLabel(rest) {
 				end := 4 + int(rest[3])
-				l.Kind, l.Name, l.Value = LabelKind(rest[0]), rest[4:end:end], rest[end+1:end+1:end+1]
+				kind, name, value = uint64(rest[0]), rest[4:end:end], rest[end+1:end+1:end+1]
 				d = newDecoder(rest[end+1:])
 			} else {
-				l = Label{Kind: LabelKind(d.Number()), Slot: uint16(d.Number()), Token: d.Number(), Name: d.Bytes(), Value: d.Bytes()}
+				kind, slot, token, name, value = d.Number(), d.Number(), d.Number(), d.Bytes(), d.Bytes()
 			}
-			if l.Kind == inheritedAlias {
-				l.Kind, l.Inherited = Alias, true
+			inherited := LabelKind(kind) == inheritedAlias
+			if inherited {
+				kind = uint64(Alias)
 			}
-			if d.Failed() || !yield(l) {
+			if d.Failed() || !yield(Label{LabelKind(kind), name, value, uint16(slot), token, inherited}) {
 				return
 			}
 		}
