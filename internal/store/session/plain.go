@@ -1,7 +1,7 @@
 package session
 
 import (
-	"bytes"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -95,12 +95,25 @@ const longestInteger = len("-9223372036854775808")
 // ParseInteger accepts what Redis does: a 64-bit integer, written as Redis
 // would write it.
 func ParseInteger(b []byte) (int64, bool) {
-	var canonical [longestInteger]byte
-	if len(b) > len(canonical) {
+	digits, greatest := b, uint64(math.MaxInt64)
+	isNegative := len(b) > 0 && b[0] == '-'
+	if isNegative {
+		digits, greatest = b[1:], greatest+1
+	}
+	if len(digits) == 0 || len(digits) > longestInteger-len("-") || digits[0] == '0' && len(b) > 1 {
 		return 0, false
 	}
-	n, err := strconv.ParseInt(string(b), 10, 64)
-	return n, err == nil && bytes.Equal(b, strconv.AppendInt(canonical[:0], n, 10))
+	var n uint64 // which any nineteen digits fit
+	for _, digit := range digits {
+		if digit-'0' > 9 {
+			return 0, false
+		}
+		n = n*10 + uint64(digit-'0')
+	}
+	if isNegative {
+		return -int64(n), n <= greatest
+	}
+	return int64(n), n <= greatest
 }
 
 func (s *Store) setExpiry(e *entry, op *Op, res *Result) Status {
