@@ -14,9 +14,10 @@ The first version passed its test and lost the same six writes. A running voter 
 A second reader (a model) showed that the rule, if it also applied to a group with four voters in a zone, would make that depend on its only far voter. So it applies only where no zone has a majority yet.
 Another reader foresaw a wait while the first voter of a new second zone is copied, if that slot's home is still in the lost zone. A real `host remove --gone` did not go that way, since it first makes homes of the stand-ins. It could if none had been seated.
 
-**What remains,** from reading.
+**A move that passes the majority straight on** kept the old rule until its round ended, so the zone that now had three voters waited only for itself. An unforced `host remove` plans one: with the witnesses in a third site, it replaces east's three hosts by one in west and two in a new zone.
+The group now waits for both zones throughout such a move. That costs nothing, since either zone's loss would stop it anyway. A move that takes the majority away from the witnesses' zone had the same hole, and now has the rule from its start.
+To go by the roster's seat was not chosen: what a far voter has stored never falls within a term, so the entries in flight at the change would have counted for the wrong zone.
 
-- A move that passes the majority from one zone straight to the other keeps the old rule until its round ends. Both ends are crossed only if the witnesses have a majority in neither zone. To go by the roster's seat for the moving slot would mend that.
-- A voter that takes the lead before it has reread the file lacks the rule until it does.
+**What remains,** from reading. A voter that takes the lead before it has reread the file lacks the rule until it does.
 
-**Tests.** `TestAGroupWaitsForAFarVoterBeforeAZoneGetsItsThird` and `TestARunningVoterLearnsThatAMoveHasBegun`.
+**Tests.** `TestAGroupWaitsForAFarVoterBeforeAZoneGetsItsThird`, `TestARunningVoterLearnsThatAMoveHasBegun`, `TestAMoveThatPassesTheMajorityOnWaitsForBothZones` and `sim.TestASiteThatAMoveHasGivenTheMajorityWaitsForTheOther`.

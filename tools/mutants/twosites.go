@@ -11,6 +11,9 @@ var twoSiteMutants = []mutant{
 	{"a base passes the far voters", "TestTheWestTakesOverAndLosesNothing", []edit{
 		{farFile, "min(ns.Applied.Index, ns.far.stored)}", "ns.Applied.Index}"},
 	}},
+	{"a move gives a site the majority, and it waits for no other", "TestASiteThatAMoveHasGivenTheMajorityWaitsForTheOther", []edit{
+		{farFile, "if l.cfg.IsFarNext != nil {", "if false {"},
+	}},
 	{"a follower is not told what the far voters have", "TestAFollowersNoteLeavesTheBaseWhereTheWestHasIt", []edit{
 		{"protocol/voter/node.go", "body.SetStoredFar(n.far.stored)", ""},
 	}},

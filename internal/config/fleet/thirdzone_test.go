@@ -103,3 +103,28 @@ func TestAGroupWaitsForAFarVoterBeforeAZoneGetsItsThird(t *testing.T) {
 		t.Errorf("%d groups came to north, want %d", crossings, c.Groups)
 	}
 }
+
+// Whether or not the voter has been seated, a zone with three voters must wait for one outside it.
+func TestAMoveThatPassesTheMajorityOnWaitsForBothZones(t *testing.T) {
+	const idle, thirdSite = "w3@west s1@south s2@south", "u1@north u2@north u3@north u4@north u5@north"
+	c := must(Options{Groups: 1, Hosts: hostsNamed(twoZonesOfHosts), WitnessHosts: hostsNamed(thirdSite)}.Draft(""))
+	c = must(c.withZones(hostsNamed(idle)...))
+	plan := must(c.Evacuate([]string{"e1", "e2", "e3"}, hostsNamed("w1@west w2@west "+idle+" "+thirdSite), false))
+	plan = must(c.Rounds(plan))[0]
+	if plan[0].To != "w3" {
+		t.Fatalf("the first move is to %s", plan[0].To)
+	}
+	begun := must(c.WithSecondHomes(plan...))
+	isFar, isFarNext := begun.FarSite(0), begun.NextFarSite(0)
+	if isFar == nil || isFarNext == nil {
+		t.Fatal("[uncrossed] the group waits for one zone at most")
+	}
+	for _, addr := range append(slices.Clone(c.row(0)), begun.SecondHome(plan[0].Voter)) {
+		if p, zone := (roster.Process{Addr: addr}), c.HostAt(addr).Zone; isFar(p) != (zone == "west") || isFarNext(p) != (zone == "east") {
+			t.Errorf("[uncrossed] %s is far: %v, and will be: %v", addr, isFar(p), isFarNext(p))
+		}
+	}
+	if c.NextFarSite(0) != nil || c.Relocated(plan...).NextFarSite(0) != nil || begun.WithSites(Sites{"east": Lost}).NextFarSite(0) != nil {
+		t.Error("it waits for both with no move, or for a zone that is lost")
+	}
+}

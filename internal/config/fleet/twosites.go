@@ -211,36 +211,44 @@ func (c *Config) crossedAt(group int) string {
 	return near
 }
 
-// crossedOnArrival is crossedAt once its move has ended, for a group that no zone has a majority of yet. A stand-in is no move.
+// crossedOnArrival is crossedAt once the group's move has ended, if that move gives a zone its third voter. A stand-in is no move.
 func (c *Config) crossedOnArrival(group int) string {
 	if !c.mayCross() || witness.Is(group) {
 		return ""
-	} else if _, voters := c.majorityZone(group); voters > 0 {
-		return ""
 	}
+	largest, _ := c.majorityZone(group)
 	for v := range VotersOf(group, group+1) {
 		if homes := c.Homes(v); len(homes) > 1 && !c.IsLost(HostOf(homes[0])) {
-			return c.Arrived(v).crossedAt(group)
+			if next := c.Arrived(v).crossedAt(group); next != largest {
+				return next
+			}
 		}
 	}
 	return ""
 }
 
 // nearZone is where the group is crossed, or is about to be, since a voter is seated before the file says that it has arrived.
-// It is "" while the operator has said that every far place of the group is lost. An heir is such a place, since it may hold its slot.
+// It is "" while the operator has said that every far place of the group is lost.
 func (c *Config) nearZone(group int) string {
-	near := cmp.Or(c.crossedAt(group), c.crossedOnArrival(group))
+	if near := cmp.Or(c.crossedAt(group), c.crossedOnArrival(group)); c.hasFarPlace(group, near) {
+		return near
+	}
+	return ""
+}
+
+// hasFarPlace reports whether a group has a place outside a zone that is not lost. An heir is one, since it may hold its slot.
+func (c *Config) hasFarPlace(group int, near string) bool {
 	if near == "" {
-		return ""
+		return false
 	}
 	for v := range VotersOf(group, group+1) {
 		for _, addr := range c.Places(v) {
 			if h := c.HostAt(addr); isFarFrom(near, h) && c.Sites.Of(h) != Lost {
-				return near
+				return true
 			}
 		}
 	}
-	return ""
+	return false
 }
 
 func isFarFrom(near string, h Host) bool { return h.Zone != "" && h.Zone != near }
@@ -248,10 +256,22 @@ func isFarFrom(near string, h Host) bool { return h.Zone != "" && h.Zone != near
 // FarSite returns what tells a crossed group's far voters, for which its notes wait. It is
 // nil for any other group, and while the operator has said that all its far places are lost.
 func (c *Config) FarSite(group int) func(roster.Process) bool {
-	near := c.nearZone(group)
-	if near == "" {
-		return nil
+	if near := c.nearZone(group); near != "" {
+		return c.farFrom(group, near)
 	}
+	return nil
+}
+
+// NextFarSite is FarSite as it will be, while a move passes a crossed group's majority straight to another zone. It is otherwise nil.
+// The file does not say whether that voter has been seated, so the notes wait for both.
+func (c *Config) NextFarSite(group int) func(roster.Process) bool {
+	if next := c.crossedOnArrival(group); next != c.nearZone(group) && c.hasFarPlace(group, next) {
+		return c.farFrom(group, next)
+	}
+	return nil
+}
+
+func (c *Config) farFrom(group int, near string) func(roster.Process) bool {
 	known := map[string]bool{}
 	for v := range VotersOf(group, group+1) {
 		for _, addr := range c.Places(v) {

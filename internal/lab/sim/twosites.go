@@ -28,7 +28,7 @@ func (w *World) MarkWest(lost bool) {
 	for _, p := range w.processes {
 		p.TwoSites = !lost
 		if p.up() {
-			p.voter.SetFar(p.isFar())
+			p.voter.SetFar(p.isFar(), nil)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
@@ -90,6 +91,24 @@ func TestTheWestTakesOverAndLosesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The east has just been given its third voter by the west, and the file still says that the east is far.
+func TestASiteThatAMoveHasGivenTheMajorityWaitsForTheOther(t *testing.T) {
+	scenario(t, func(w *World) {
+		east, west := inTwoSites(w, 400*ms)
+		for _, p := range slices.Concat(east, west) {
+			p.voter.SetFar(func(q roster.Process) bool { return !isWestern(q) }, isWestern)
+		}
+		w.Isolate(east...)
+		kept := save(w, "after the move")
+		w.Run(second)
+		for _, p := range west {
+			p.voter.SetFar(isWestern, nil)
+		}
+		takeOver(w, east, west, kill)
+		kept()
+	})
 }
 
 func TestTheLargerOfTwoZonesSavesNoWriteThatTheSmallerHasNotHeardOf(t *testing.T) {

@@ -40,8 +40,10 @@ type farSite struct {
 // have been applied, and its tail must be of its base's term, so none of those may have changed after the base.
 type floor struct{ term, listedFrom, heldFrom, index uint64 }
 
-// SetFar changes Config.IsFar.
-func (v *Voter) SetFar(isFar func(roster.Process) bool) { v.cfg.IsFar = isFar }
+// SetFar changes Config.IsFar and Config.IsFarNext.
+func (v *Voter) SetFar(isFar, isFarNext func(roster.Process) bool) {
+	v.cfg.IsFar, v.cfg.IsFarNext = isFar, isFarNext
+}
 
 // hearOfFarSite takes a leader's word on whether the rule applies, and on what a far voter has stored.
 func (n *node) hearOfFarSite(term, stored uint64, applies bool) {
@@ -74,14 +76,22 @@ func (l *leader) reviewFarSite() {
 	l.hearOfFarSite(l.term, l.storedFar(), l.cfg.IsFar != nil && l.notes.needed())
 }
 
-// storedFar returns the most that any far member has stored which is to stay. A learner counts in place of a voter that is leaving.
-func (l *leader) storedFar() (stored uint64) {
+// storedFar returns how far a base may go. While the third voter changes sites, each of them must have it.
+func (l *leader) storedFar() uint64 {
+	if l.cfg.IsFarNext != nil {
+		return min(l.storedBy(l.cfg.IsFar), l.storedBy(l.cfg.IsFarNext))
+	}
+	return l.storedBy(l.cfg.IsFar)
+}
+
+// storedBy returns the most that any far member has stored which is to stay. A learner counts in place of a voter that is leaving.
+func (l *leader) storedBy(isFar func(roster.Process) bool) (stored uint64) {
 	for slot, seat := range l.Roster.Seats.All() {
 		stays := seat.Voter
 		if h := &l.handoffs[slot]; h.leaving && seat.Learner.Exists() && h.generation == seat.Learner.Generation {
 			stays = seat.Learner
 		}
-		if l.cfg.IsFar != nil && !stays.IsAbsent() && l.cfg.IsFar(stays.Process) {
+		if isFar != nil && !stays.IsAbsent() && isFar(stays.Process) {
 			stored = max(stored, l.match(l.Roster.Incarnation(stays)))
 		}
 	}

@@ -38,7 +38,7 @@ func (s *server) followPreference() {
 	if len(by.layout.KeyHomes) > 0 || by.layout.Crossing().Exists() {
 		s.voter.AllowRounds(mostRounds)
 	}
-	s.voter.SetFar(by.layout.FarSite(s.cfg.Group))
+	s.voter.SetFar(by.layout.FarSite(s.cfg.Group), by.layout.NextFarSite(s.cfg.Group))
 	s.voter.SetPlaces(by.layout.RollCallPlaces(s.cfg.Group))
 	s.voter.Prefer(by.layout.LeadershipAt(s.cfg.Group, hashSlots, by.seated), by.layout.NearWitnesses(s.cfg.Group, s.zone()))
 }
