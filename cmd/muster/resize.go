@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/backups"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/kube"
 	"example.com/muster/internal/operate/moves"
@@ -75,7 +77,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if next.Groups > f.Groups {
-		if err := upkeep.CheckHostsAnswer(ctx, client, next); err != nil {
+		if err := cmp.Or(upkeep.CheckHostsAnswer(ctx, client, next), backups.CheckNoneMayBeClosed(ctx, client)); err != nil {
 			return err
 		}
 	}

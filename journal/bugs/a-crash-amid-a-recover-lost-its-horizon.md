@@ -15,3 +15,5 @@ The order goes by whether the fleet dates its IDs, and not by the group's log, w
 **Cost.** None.
 
 **Test.** `TestARecoverThatOnlyItsNewRecordsRememberKeepsItsHorizon` and `TestAnOrdersCeilingsCoverItsDateAndBeginNoDating`.
+
+**A lead that came to nothing.** An order with no holdings has a horizon and does not set `DatedIDs`, so a record made by it would have no births. But it makes none: either its group has no witnesses, or it takes a whole set, and the founder admits no other set than the plan showed.

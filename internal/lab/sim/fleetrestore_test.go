@@ -48,6 +48,40 @@ func TestAConfirmationLapsesIfAGroupRestartsBeforeItIsEmptied(t *testing.T) {
 	})
 }
 
+func TestARestoreResumesAfterAMoveBetweenTheGroupsThatItHasOpened(t *testing.T) {
+	t.Parallel()
+	play(t, scriptSeeds(), func(w *World) {
+		f, b := backedUpFleet(w)
+		first, err := f.PlanRestore(b)
+		f.Require("there is a plan", err == nil)
+		opened := -1 // the first question comes before the stage
+		_, _ = f.Restore(b, first, func(stage rescue.Stage) bool {
+			if stage == rescue.Open {
+				opened++
+			}
+			return opened == 2
+		})
+		f.Run(rescue.HorizonLead)
+		later := create(w, "later")
+		for ownerOf(f, later) != f.Groups[0] {
+			later = create(w, string(later.Key)+"r")
+		}
+		later.TTL = time.Hour
+		f.Groups[0].Do(later)
+		f.Move(1, keyspace.Range{First: keyspace.HashSlot(later.Key), Last: keyspace.HashSlot(later.Key)}).Succeed()
+
+		next, err := f.PlanRestore(b)
+		f.Require("the plan resumes", err == nil && next.Resumes && next.ID == first.ID)
+		finished, _ := f.Restore(b, next, func(rescue.Stage) bool { return false })
+		f.Require("it ends", finished)
+		f.Require("the later write is kept", f.Groups[1].Do(get(string(later.Key))).Status == session.OK)
+		for i := range restoredKeys {
+			kept := get(fmt.Sprint("key", i))
+			f.Require("a session is back", ownerOf(f, kept).Do(kept).Status == session.OK)
+		}
+	})
+}
+
 // Commands are killed, and voters restart, at random. The operator confirms a new plan only until some group has been opened.
 func TestRandomRestores(t *testing.T) {
 	t.Parallel()

@@ -5,6 +5,7 @@ package sim
 import (
 	"testing"
 
+	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/rescue"
 )
 
@@ -70,4 +71,29 @@ func TestAGroupWithNoLogsIsFoundedOnItsRecordAtAFormerWitness(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGroupThatWasRetiredAmidARestoreServesOnceTheFleetGrowsAgain(t *testing.T) {
+	t.Parallel()
+	play(t, scriptSeeds(), func(w *World) {
+		f, b := NewFleet(w, 1, 2), new(Backup)
+		f.FormAll()
+		f.Await("it is backed up", func() bool { return f.Leader() != nil && b.Cut(f.Leader()) == nil })
+		shrink, lingers := f.Resize(1), false
+		shrink.Hold = func(s moves.Step, _ func()) bool { lingers = lingers || s.Close != nil; return s.Close != nil }
+		f.Await("the shrink has only to close the records", func() bool { return lingers })
+		plan, err := f.PlanRestore(b)
+		f.Require("there is a plan", err == nil)
+		_, _ = f.Restore(b, plan, func(stage rescue.Stage) bool { return stage == rescue.Load })
+		shrink.Hold = nil
+		f.Await("it has closed them", func() bool { return f.awaitCensus().Groups[1].Set.IsRetired() })
+		step := rescue.RestoreStep{Stage: rescue.Load, Floor: uint64(w.operatorsClock().UnixMicro())}
+		f.Require("the group that is left is loaded", f.fill(b, plan, step) == nil)
+		step.Stage = rescue.Open
+		f.Require("it is opened", f.fill(b, plan, step) == nil)
+		shrink.Succeed()
+
+		f.Resize(2).Succeed()
+		f.Await("the other is ready", f.Groups[1].allReady)
+	})
 }

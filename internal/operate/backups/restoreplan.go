@@ -116,6 +116,17 @@ func CheckNoRestore(ctx context.Context, c *admin.Client) error {
 	return nil
 }
 
+// CheckNoneMayBeClosed returns an error if a group of a fleet that has been restored is down. That restore
+// may have yet to open it, and could not be resumed beside a group that has been added since.
+func CheckNoneMayBeClosed(ctx context.Context, c *admin.Client) error {
+	groups := c.LookAtAll(ctx)
+	down := slices.IndexFunc(groups, func(g *admin.Group) bool { return g.Era == 0 && g.Health != admin.Unformed })
+	if down >= 0 && slices.ContainsFunc(groups, func(g *admin.Group) bool { return g.Restore.ID != "" }) {
+		return fmt.Errorf("group %d is %s, and may still be closed for a restore: bring it back first; see `%s`", down, groups[down].Health, c.StatusCommand(down))
+	}
+	return nil
+}
+
 // checkRoom asks each process whether its share fits. That also shows that it accepts the operator's credential.
 func (p *RestorePlan) checkRoom(ctx context.Context, c *admin.Client, g *admin.Group) error {
 	if p.HasEmptied(g) {

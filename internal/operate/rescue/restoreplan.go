@@ -101,7 +101,7 @@ func PlanRestore(op Operator, b Backup, e Evidence, now time.Time) (_ *RestorePl
 		if err := p.checkOpenedGroupsAreLed(); err != nil {
 			return nil, err
 		}
-		p.Resumes = p.name() == id && p.agreesOnFloor()
+		p.Resumes = (p.name() == id || p.hasOnlyToOpen()) && p.agreesOnFloor()
 		if p.Resumes {
 			break
 		}
@@ -185,6 +185,12 @@ func (p *RestorePlan) name() string {
 		confirmed = append(confirmed, p.nameIn(g).stamp)
 	}
 	return digest(confirmed...)
+}
+
+// hasOnlyToOpen reports whether the rest of the restore empties nothing, and follows the opening of some group.
+// The open groups may have moved hash slots since, which changes the name. No closed one can have taken part in that.
+func (p *RestorePlan) hasOnlyToOpen() bool {
+	return p.Opening && !slices.ContainsFunc(p.Fleet, func(g *admin.Group) bool { return !p.HasEmptied(g) })
 }
 
 // agreesOnFloor is false if two commands have run this restore at once, and have each set some groups' floor.

@@ -54,6 +54,9 @@ type RecordSet struct {
 	Quiet time.Duration
 }
 
+// IsRetired reports whether a shrink has closed the group's records, and it has had none since.
+func (s *RecordSet) IsRetired() bool { return len(s.Records) == 0 && s.RetiredAt != witness.Position{} }
+
 // linkedQuiet returns the time since the last receipt to any process of a slot that is still connected.
 func (rs Readings) linkedQuiet(slot int) time.Duration {
 	quiet := witness.Never

@@ -75,6 +75,9 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	if recovers {
 		state.Sessions.RenumberEvents()
 	}
+	if recovers && f.order.Lossless && f.takeover != nil && f.takeover.Set.IsRetired() {
+		state.Sessions.AbandonRestore()
+	}
 	if recovers && !f.order.Lossless {
 		state.Sessions.ReportLostEvents()
 	}

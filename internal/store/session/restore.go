@@ -44,6 +44,13 @@ func (s *Store) Emptied(restoreID string) *Store {
 		reservations: newReservations(), level: max(s.level, LoadOp(restoreID, 0, nil).Level())}
 }
 
+// AbandonRestore is for a retired group that is founded again. A restore that had it closed has gone on without it.
+func (s *Store) AbandonRestore() {
+	if s.restoration.Closed {
+		s.restoration = Restoration{}
+	}
+}
+
 // LoadOp returns the op that loads a piece. With no floor and no piece, it only reports.
 func LoadOp(restoreID string, floor uint64, piece []byte) *Op {
 	return &Op{Kind: Load, Key: []byte(restoreID), Cursor: floor, Value: piece}
