@@ -134,7 +134,7 @@ func TestARestoreNoticesAGrowFromAnotherFolder(t *testing.T) {
 
 func TestARestoredFleetDoesNotGrowWhileAGroupIsDown(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
-	f.MustRun("move", "--hash-slots", "10923-16383", "--to", "0") // so that the grow leaves group 1 alone
+	f.MustRun("move", "--hash-slots", "13653-16383", "--to", "0") // so that the grow leaves group 1 alone
 	f.MustRun("restore", f.planRestore(f.backUp())...)
 	for _, p := range f.voters[1] {
 		p.Kill()

@@ -121,6 +121,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		return admission
 	}
 
+	s.addDate(&call.Op)
 	if s.logsRefusalOf(call) {
 		call.Revoke()
 	}

@@ -1,6 +1,9 @@
 package frontend
 
-import "example.com/muster/internal/serve/frontend/resp"
+import (
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/session"
+)
 
 const doubtfulDate = resp.Failure("ERR the clocks of this group's running voters are over 5 s apart, so EXAT and PXAT are refused: " +
 	"correct the clock that `muster status` names, or start the other voters")
@@ -12,4 +15,11 @@ func (s *Service) judgeDate(call *resp.Call) resp.Failure {
 		return doubtfulDate
 	}
 	return ""
+}
+
+// addDate gives an op that has just been parsed the date, if it compares a TTL with one. A store of a lower level would remember that as an argument.
+func (s *Service) addDate(op *session.Op) {
+	if op.ComparesExpiry() && s.hasLevel(session.DatedTTLsLevel) {
+		op.Cursor = uint64(max(s.date().UnixNano(), 0))
+	}
 }

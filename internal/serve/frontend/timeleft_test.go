@@ -58,3 +58,38 @@ func TestAKeyEndsAtItsDateWhateverItsTTLHasLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestGTAndLTJudgeByWhatPTTLShows(t *testing.T) {
+	for _, c := range []struct{ commands, reply, left string }{
+		{"PEXPIRE k 15000 GT", "1", "15000"}, {"PEXPIRE k 15000 LT", "0", "10000"},
+		{"PEXPIRE k 5000 GT", "0", "10000"}, {"PEXPIRE k 5000 LT", "1", "5000"},
+		{"MULTI; PEXPIRE k 15000 GT; EXEC", "[1]", "15000"},
+		{"SET k 1; SESSION.PATCH k 0 TIMER end AT 1020000 EXPIRE; PEXPIRE k 15000 LT", "0", "8000"},
+	} {
+		now := time.Unix(1000, 0)
+		s, b := newService(1, Config{Wall: func() time.Time { return now }})
+		b.store.RaiseLevel(session.DatedTTLsLevel)
+		w, reply := dial(s), ""
+		converse(w, b, strings.Fields("SET k 1 PXAT 1022000"))
+		now = now.Add(12 * time.Second) // an outage, in which log time stands still
+		for command := range strings.SplitSeq(c.commands, "; ") {
+			reply = converse(w, b, strings.Fields(command))
+		}
+		if left := converse(w, b, []string{"PTTL", "k"}); reply != c.reply || left != c.left {
+			t.Errorf("%s gives %s, and leaves %s ms", c.commands, reply, left)
+		}
+	}
+}
+
+func TestARepeatOfGTAtALaterDateIsTheSameWrite(t *testing.T) {
+	now := time.Unix(1000, 0)
+	s, b := newService(1, Config{Wall: func() time.Time { now = now.Add(time.Millisecond); return now }})
+	b.store.RaiseLevel(session.DatedTTLsLevel)
+	w := dial(s)
+	converse(w, b, strings.Fields("SET k 1 EX 5"))
+	for range 2 {
+		if reply := converse(w, b, strings.Fields("ONCE some-id EXPIRE k 60 GT")); reply != "1" {
+			t.Errorf("it gives %s", reply)
+		}
+	}
+}

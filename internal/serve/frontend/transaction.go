@@ -138,6 +138,7 @@ func (c *Conn) prepare(q *queued, call, own *resp.Call) (hashSlot int) {
 	switch {
 	case cmd.local == nil:
 		hashSlot = own.ParseForOneHashSlot(cmd.Command)
+		c.service.addDate(&own.Op)
 		c.transaction.badDate = cmp.Or(c.transaction.badDate, c.service.judgeDate(own))
 		if !c.confine(cmd, own) {
 			call.Fail(own.Failure)

@@ -91,7 +91,7 @@ func (c *collection) open(value, args []byte) {
 func (s *Store) inspect(op *Op, res *Result) Status {
 	verb, e := &verbs[op.Verb()], lookUp(&s.sessions, op.Key)
 	switch {
-	case !e.found || e.expired(s.now):
+	case !e.found || s.hasEnded(&e.record):
 		e.value = nil
 	case e.typ != verb.on:
 		return WrongType

@@ -87,6 +87,39 @@ func TestAnAbsoluteTimerGoesOnlyByLoggedDates(t *testing.T) {
 	}
 }
 
+func TestASessionIsGoneFromItsDateThoughItsTimerHasYetToFire(t *testing.T) {
+	const sessions = 20000 // more than two dates fire
+	s, last := newestStore(), key(sessions-1)
+	s.Advance(time.Second)
+	selectFor(s, "c", string(last), Fired|TimedOut)
+	for i := range sessions {
+		do(s, Op{Kind: Set, Key: key(i), TTL: time.Hour, Cursor: uint64(time.Hour) + uint64(i)})
+	}
+	do(s, Op{Kind: Patch, Key: last, Labels: withTimer(nil, "warning", Schedule{Absolute: true, Due: time.Hour + sessions/2})})
+	do(s, Op{Kind: Set, Key: []byte("later"), TTL: time.Hour, Cursor: uint64(3 * time.Hour)})
+	do(s, *DateOp(2 * time.Hour))
+	s = reload(t, s)
+	do(s, *DateOp(time.Minute)) // the clocks have been set back
+	if s.sessions.len() < sessions/2 {
+		t.Fatalf("only %d are left", s.sessions.len())
+	}
+	expectStatus(t, s, &Op{Kind: Get, Key: last}, NotFound)
+	expectStatus(t, s, &Op{Kind: Get, Key: []byte("later")}, OK)
+	if keys, _, _ := findAll(s, Op{Kind: Scan, Limit: MaxPage}); len(keys) != 1 {
+		t.Errorf("a scan finds %d keys", len(keys))
+	}
+	expectStatus(t, s, &Op{Kind: Set, Key: last, Flags: IfAbsent}, OK)
+	expectEvents(t, s, "warning*1, expired")
+
+	for next, _ := s.NextDate(); next <= time.Minute; next, _ = s.NextDate() {
+		do(s, *DateOp(time.Minute))
+	}
+	do(s, Op{Kind: Set, Key: key(0), TTL: time.Hour, Cursor: uint64(time.Hour)})
+	if s.Len() != 3 || do(s, Op{Kind: Get, Key: key(0)}).Status != OK {
+		t.Errorf("%d sessions are left, or the old date still ends new ones", s.Len())
+	}
+}
+
 func TestAWriteThatExpiresASessionFiresItsOverdueTimersFirst(t *testing.T) {
 	const sessions = 5000 // more than one entry fires
 	s := New()

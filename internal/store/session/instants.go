@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -42,16 +43,51 @@ func (s *Store) applyTTL(e *entry, op *Op) {
 
 // TimeLeft returns how long the session will last: its TTL, or less if a timer expires it sooner. date gives the time since 1970.
 func (s *Session) TimeLeft(date func() time.Duration) time.Duration {
-	left := s.TTL
-	if s.Labels.hasTimers() {
-		for l := range s.Labels.All() {
+	due := s.Labels.expiryDate()
+	if due == never {
+		return s.TTL
+	}
+	untilDue := max(due-date(), 1)
+	if s.TTL == Forever {
+		return untilDue
+	}
+	return min(s.TTL, untilDue)
+}
+
+// Timers fire at a bounded rate, so after an outage many may be overdue. Until they have all fired the store keeps the
+// date that was logged, and a session that one of them is to expire counts as gone, just as if its TTL had passed.
+
+// hasEnded reports whether a session's time is over on either clock.
+func (s *Store) hasEnded(r *record) bool {
+	return r.expired(s.now) || s.timers.owedUpTo != 0 && r.labels.expiryDate() <= s.timers.owedUpTo
+}
+
+// expiryDate returns the earliest date at which a timer expires the session, or one that never comes.
+func (ls Labels) expiryDate() time.Duration {
+	date := never
+	if ls.hasTimers() {
+		for l := range ls.All() {
 			if sc, _ := l.Schedule(); sc.Expires {
-				untilDue := max(sc.Due-date(), 1)
-				if left == Forever || untilDue < left {
-					left = untilDue
-				}
+				date = min(date, sc.Due)
 			}
 		}
 	}
-	return left
+	return date
+}
+
+const never = time.Duration(math.MaxInt64)
+
+// ComparesExpiry reports whether the op is an EXPIRE with GT or LT. From DatedTTLsLevel its Cursor has the leader's date.
+func (op *Op) ComparesExpiry() bool { return op.Kind == ExpireIf && op.Flags&(IfLater|IfSooner) != 0 }
+
+// deadlineFor returns the log time by which an ExpireIf judges a session, or zero if it has none. To compare, that is the end which PTTL shows.
+func (s *Store) deadlineFor(op *Op, r *record) time.Duration {
+	if op.Cursor == 0 || s.level < DatedTTLsLevel {
+		return r.deadline
+	}
+	shown := r.session(s.now)
+	if left := shown.TimeLeft(func() time.Duration { return time.Duration(min(op.Cursor, uint64(MaxDate))) }); left != Forever {
+		return s.now + min(left, MaxTTL+1)
+	}
+	return 0
 }

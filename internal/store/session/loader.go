@@ -127,6 +127,10 @@ func (l *Loader) item(d *decoder) error {
 	case item == itemHeldReply && l.last == itemEvent && len(s.held.births) > 0:
 		l.items++
 		return s.held.replies.load(d.reply())
+	case item == itemOwedDate && l.items > 0 && l.last <= itemEvent && s.level >= DatedTTLsLevel:
+		l.last, s.timers.owedUpTo = itemEvent, time.Duration(min(d.Number(), uint64(MaxDate)))
+		l.items++
+		return nil
 	case isEventItem(item) && l.items > 0 && l.last <= itemEvent:
 		l.last = itemEvent
 		l.items++

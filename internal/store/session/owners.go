@@ -216,7 +216,7 @@ func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (curs
 		e, hashSlot, size := entry{row: p, found: true}, t.hashSlot(p), len(t.at(p))
 		e.parse(t.at(p))
 		work += lookWeight
-		if bytes.Equal(e.owner, owner) && hasAnyPrefix(e.key, prefixes) && !e.expired(s.now) && s.moves.servesHashSlot(hashSlot) {
+		if bytes.Equal(e.owner, owner) && hasAnyPrefix(e.key, prefixes) && !s.hasEnded(&e.record) && s.moves.servesHashSlot(hashSlot) {
 			if p > 0 && s.mustAwaitConsumers(&e.record, size) { // a cursor of zero would mean the end
 				break
 			}

@@ -117,10 +117,10 @@ func ParseInteger(b []byte) (int64, bool) {
 }
 
 func (s *Store) setExpiry(e *entry, op *Op, res *Result) Status {
-	if !e.found || op.Kind == ExpireIf && !op.Flags.allowExpiry(e.deadline, s.now+op.TTL) {
+	if !e.found || op.Kind == ExpireIf && !op.Flags.allowExpiry(s.deadlineFor(op, &e.record), s.now+op.TTL) {
 		return OK
 	}
-	// A condition cannot be judged against an instant, so an ExpireIf leaves that.
+	// An ExpireIf sets only the TTL, and leaves a named timer that expires the session.
 	hadExpiry := e.deadline != 0
 	if op.Kind != ExpireIf {
 		hadExpiry = e.cancelExpiry()

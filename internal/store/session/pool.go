@@ -104,7 +104,7 @@ func (s *Store) createPool(op *Op, res *Result) Status {
 func (s *Store) findPool(name []byte) (e entry, d definition, _ Status) {
 	e = lookUp(&s.sessions, name)
 	switch {
-	case !e.found || e.expired(s.now):
+	case !e.found || s.hasEnded(&e.record):
 		return e, d, NotFound
 	case e.typ != Pool:
 		return e, d, WrongType

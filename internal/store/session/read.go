@@ -58,7 +58,7 @@ func (s *Store) Peek(op *Op) (res Result) {
 
 func (s *Store) get(t *table, key []byte, op *Op, res *Result) Status {
 	e := lookUp(t, key)
-	if !e.found || e.expired(s.now) || !e.matches(op) || !e.carries(op.Labels) {
+	if !e.found || s.hasEnded(&e.record) || !e.matches(op) || !e.carries(op.Labels) {
 		return NotFound
 	}
 	res.Session = e.session(s.now)
@@ -103,7 +103,7 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 		}
 		effort += q.effort(&r, op)
 		switch {
-		case r.expired(s.now) || !r.matches(op) || !q.matches(&r, op) || !s.moves.servesHashSlot(t.hashSlot(p)):
+		case s.hasEnded(&r) || !r.matches(op) || !q.matches(&r, op) || !s.moves.servesHashSlot(t.hashSlot(p)):
 		case counts:
 			res.N++
 		default:

@@ -124,7 +124,10 @@ func lookUp(t *table, key []byte) (e entry) {
 // that its event reaches the feed before the write can replace it.
 func (s *Store) lookUpForWrite(key []byte) entry {
 	e := lookUp(&s.sessions, key)
-	if e.found && e.expired(s.now) {
+	if e.found && s.hasEnded(&e.record) {
+		if !e.expired(s.now) {
+			s.fire(e.row, &e.record, true, s.timers.owedUpTo)
+		}
 		s.expire(e.row)
 		return entry{record: record{key: key}}
 	}

@@ -126,8 +126,12 @@ func (ls Labels) retimed(convert func(time.Duration) time.Duration) Labels {
 	return converted
 }
 
-// timers has each session's earliest timer on each clock. It follows from the records.
-type timers struct{ relative, absolute deadlines }
+// timers has each session's earliest timer on each clock. Those follow from the records.
+type timers struct {
+	relative, absolute deadlines
+	// owedUpTo is the latest date that has been logged, if it left some timers to fire, and otherwise zero. See instants.go.
+	owedUpTo time.Duration
+}
 
 // indexTimers must follow every change of a row's labels.
 func (s *Store) indexTimers(p row, labels Labels) {
@@ -153,7 +157,10 @@ func (t *timers) len() int { return t.relative.len() + t.absolute.len() }
 
 // NextDate returns the time since 1970 at which the leader should log a [DateOp].
 func (s *Store) NextDate() (time.Duration, bool) {
-	if s.restoration.Closed || s.timers.absolute.len() == 0 {
+	switch {
+	case s.timers.owedUpTo != 0:
+		return 0, true // even if the clocks have been set back, or that date would outlast its backlog
+	case s.restoration.Closed || s.timers.absolute.len() == 0:
 		return 0, false
 	}
 	return s.timers.absolute.first().at, true
@@ -163,7 +170,14 @@ func (s *Store) NextDate() (time.Duration, bool) {
 func DateOp(date time.Duration) *Op { return &Op{Kind: Date, TTL: date} }
 
 func (s *Store) date(op *Op, _ *Result) Status {
-	s.fireDue(&s.timers.absolute, min(op.TTL, MaxDate), ShortestPeriod) // which is the least time between two dates
+	t, date := &s.timers, min(op.TTL, MaxDate)
+	if t.owedUpTo != 0 {
+		date, t.owedUpTo = max(date, t.owedUpTo), 0
+	}
+	s.fireDue(&t.absolute, date, ShortestPeriod) // which is the least time between two dates
+	if s.level >= DatedTTLsLevel && t.absolute.anyDue(date) {
+		t.owedUpTo = date
+	}
 	return OK
 }
 

@@ -30,6 +30,7 @@ import (
 //	records        one item of a witness's table
 //	horizon        see horizon.go; left out if the store keeps none
 //	held births    see held.go; left out if there are none. The held replies come before the tenures
+//	owed date      see instants.go; left out unless timers are overdue
 //	serial, selection, fenced owner and, after the pieces, selected event: see eventitems.go
 //	tenure         see tenure.go
 //	piece          which parcel, bytes
@@ -71,6 +72,7 @@ const (
 	itemRecords           = 40
 	itemUntoldConsumer    = 41 // only in parcels
 	itemLostConsumers     = 42
+	itemOwedDate          = 49
 )
 
 const chunkBytes = 256 << 10
@@ -166,6 +168,9 @@ func (s *Store) View() *View {
 	}
 	if len(s.held.births) > 0 {
 		head, items = s.held.appendTo(cut(head)), items+1
+	}
+	if date := s.timers.owedUpTo; date != 0 {
+		head, items = binfmt.AppendNumbers(cut(head), itemOwedDate, uint64(date)), items+1
 	}
 	for _, item := range s.eventsHead() {
 		head, items = append(cut(head), item...), items+1
