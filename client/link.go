@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"sync"
@@ -64,16 +65,23 @@ func (r Raw) TakesLinks(key []byte) bool {
 	next, now := l.nextAsk.Load(), clock()
 	due := int64(now) >= next && l.nextAsk.CompareAndSwap(next, int64(now+askLevelEvery))
 	if due {
-		go r.askLevel(l, callFor(key))
+		go r.askLevel(l, bytes.Clone(key))
 	}
 	return false
 }
 
-func (r Raw) askLevel(l *links, call *call) {
-	defer call.recycle()
+func (r Raw) askLevel(l *links, key []byte) {
 	ctx, cancel := context.WithTimeout(r.client.ctx, askLevelEvery)
 	defer cancel()
+	level, err := r.FeatureLevel(ctx, key)
+	l.taken.Store(err == nil && level >= linksLevel)
+}
+
+// FeatureLevel asks a key's group for the feature level that it has reached.
+func (r Raw) FeatureLevel(ctx context.Context, key []byte) (int, error) {
+	call := callFor(key)
+	defer call.recycle()
 	call.add("CLIENT", "LEVEL")
 	level, err := numberOf(r.client.repeat(ctx, judging, call))
-	l.taken.Store(err == nil && level >= linksLevel)
+	return int(level), err
 }

@@ -1,13 +1,22 @@
 # A change just before a subscription expires gets no notice
 
-**Open.**
-
 **Found by** an independent tester (a model).
 
 **How it showed.** A Nudsf record changed all the time, and a subscription to it expired. Changes that were confirmed in its last 226 ms got no notice, and none was counted as lost.
 
-**Cause,** from reading. `noticesOfChanges` reads only the subscriptions that still exist, and events are gathered for 250 ms.
+**Cause.** `noticesOfChanges` reads only the subscriptions that still exist, and events are gathered for 250 ms.
 
-**Fix to try.** Keep an expired subscription until the feed has passed its expiry.
+**Fix.** From feature level 8 a subscription stays stored after its expiry, and callers no longer see it. A timer has some gateway wait until the feed has passed the changes that it wants, as a request that narrows a filter does, and only then lets it expire. So its expiry's notice follows the last change's.
+A write to its ID does the same first. A record's time of modification keeps later changes from it.
 
-**Test.** `TestOpenBugOfEachScript` runs [its script](../../test/openbugs/testdata/expiry/a-change-just-before-a-subscription-expires-gets-no-notice.py).
+| option | why not |
+|---|---|
+| keep it for a fixed time more | a feed that is further behind would still lose notices in silence |
+| count a loss | by then nothing shows whether there was a change, so each expiry would raise the alert |
+
+**Cost.** One more read for each subscription that is stored with an expiry. The notice of an expiry waits for every group.
+A deletion has no time, so one between the expiry and the gateway's turn may be notified too. That is a fraction of a second, unless the feed is behind.
+
+**What remains.** Notices that are parked for a failing callback still end with their subscription, as after a DELETE.
+
+**Test.** `udsf.TestAChangeJustBeforeASubscriptionExpiresIsNotified`. The tester's script passes.

@@ -3,6 +3,7 @@
 package udsf
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/url"
@@ -139,6 +140,37 @@ func TestASubscriptionExpires(t *testing.T) {
 	notBefore(t, warned.await(1)[0], warning)
 	g.must(404, "GET subs-to-notify/1", nothing)
 	is(t, warned.heard()[0], `{"expiredSubscriptions":[`+g.get("subs-to-notify/2").body+`]}`)
+}
+
+// The gateway's look-up of a change's subscribers is held up until the subscription has expired.
+func TestAChangeJustBeforeASubscriptionExpiresIsNotified(t *testing.T) {
+	g, c, ended, proceed := calmStage(t), newCallback(t), newCallback(t), make(chan struct{})
+	g.watch(func(ctx context.Context, command client.Command) func(client.Result) {
+		if command.Name == "LOOKUP.KEYS" {
+			select {
+			case <-proceed:
+			case <-ctx.Done():
+			}
+		}
+		return nil
+	})
+	g.must(201, "PUT records/1", mixed("{}", "v=first"))
+	var id string
+	for lead, inTime := time.Second, false; !inTime; lead *= 2 {
+		due, made := time.Now().Add(lead), fmt.Sprint(lead.Milliseconds())
+		id, c, ended = "subs-to-notify/"+made, newCallback(t), newCallback(t)
+		_, _ = g.try(t.Context(), "PUT "+id, subscriber(c, g.naming("1")+fmt.Sprintf(`,"expiry":%q,"expiryCallbackReference":%q`, due.Format(time.RFC3339Nano), ended.uri)))
+		g.must(204, "PUT records/1", mixed("{}", "v=before"))
+		inTime = time.Now().Before(due)
+	}
+	await(t, "it has expired", func() bool { got, _ := g.try(t.Context(), "GET "+id, nothing); return got.status == 404 })
+	is(t, g.get("subs-to-notify"), "[]")
+	time.Sleep(time.Millisecond) // to which a change's time is rounded
+	g.must(204, "PUT records/1", mixed("{}", "v=after"))
+	close(proceed)
+	ended.await(1)
+	is(t, changes(c.heard()), "map[1:[UPDATED:before]]")
+	g.must(201, "PUT "+id, subscriber(c, ""))
 }
 
 func TestAFailingCallbackDelaysNoOtherAndKeepsItsOrder(t *testing.T) {

@@ -129,6 +129,7 @@ func (s *storage) run(ctx context.Context) error {
 	defer followers.Wait()
 	defer stop()
 	followers.Go(func() { s.dueFeed().follow(ctx) })
+	followers.Go(func() { s.endSubscriptions(ctx) })
 	followers.Go(func() {
 		for sbi.Sleep(ctx, tidyEvery) {
 			if stored, err := s.settings(ctx); err == nil {

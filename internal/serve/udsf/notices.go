@@ -38,10 +38,11 @@ func jsonContent(value any) func() (string, []byte) {
 }
 
 func (s *storage) noticesOfDue(ctx context.Context, events []event) (notices []outbox.Notice, _ error) {
+	s.endSoon(events)
 	for _, e := range events {
 		if strings.HasPrefix(e.Key, s.outbox.Prefix) {
 			s.outbox.Handle(ctx, e)
-		} else if strings.HasPrefix(e.Key, s.prefix+tracesPath) {
+		} else if strings.HasPrefix(e.Key, s.prefix+tracesPath) || e.Timer == endTimer {
 			continue
 		} else if n, err := s.noticeOfDue(e); err != nil {
 			s.reportUnreadable(err)
@@ -93,6 +94,8 @@ func (s *storage) noticesOfChanges(ctx context.Context, events []event) (notices
 				continue
 			} else if err != nil {
 				s.reportUnreadable(err)
+				continue
+			} else if sub.endedBefore(it.Modified) {
 				continue
 			}
 			n := s.notice(e, sub.Callback, "Nudsf_DataRepository_onDataChange", func() (string, []byte) {

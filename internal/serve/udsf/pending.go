@@ -44,7 +44,11 @@ func (q *request) awaitPending(former *subscription, s subscription) error {
 	if !mayDifferOnThePast(former, s) {
 		return nil
 	}
-	differs := func(e event) bool { return s.wants(e) != (former != nil && former.wants(e)) }
+	return q.awaitJudged(func(e event) bool { return s.wants(e) != (former != nil && former.wants(e)) })
+}
+
+// awaitJudged returns once the feed has passed those of the changes before the call that a function chooses.
+func (q *request) awaitJudged(differs func(event) bool) error {
 	for raw := q.Fleet.Raw(); ; {
 		stored, err := q.settings(q.ctx)
 		if err != nil {

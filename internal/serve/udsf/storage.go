@@ -41,6 +41,8 @@ type storage struct {
 	outbox    *outbox.Outbox
 	// changed tells run that the settings are new.
 	changed chan struct{}
+	// ending has subscriptions whose expiry has passed. See ending.go.
+	ending chan []*item
 
 	// See settings.go.
 	knowsLookups bool // they are no mere default
@@ -58,6 +60,7 @@ func (g *Gateway) open(ctx context.Context, name string) (*storage, error) {
 	s := &storage{
 		Gateway: g, prefix: keyPrefix + name + "/", lookups: defaultLookups,
 		sessions: client.Bytes(g.Fleet), shared: client.JSON[settings](g.Fleet), changed: make(chan struct{}, 1),
+		ending: make(chan []*item, endingPages),
 	}
 	s.realm, s.id, _ = strings.Cut(name, "/")
 	if g.Lookups != nil {

@@ -181,15 +181,15 @@ func (q *request) subscriptionChange(old *item, text []byte) (c change, _ error)
 	if len(s.since) == 0 {
 		c.options = append(c.options, client.LookupTag(q.prefix+watchesTag, everyRecord))
 	}
-	warning := client.CancelTimer(alarm)
+	warning, expiry := client.CancelTimer(alarm), []client.Option{client.CancelTimer(endTimer)}
 	if s.Expiry != nil {
-		c.options = append(c.options, client.ExpiresAt(storable(s.Expiry.Time)))
+		expiry, err = q.expiryOptions(s.Expiry.Time)
 		if seconds(s.Warning) > 0 {
 			warning = client.SetTimer(client.Timer{Name: alarm, At: storable(s.Expiry.Add(-seconds(s.Warning)))})
 		}
 	}
-	c.options = append(c.options, warning)
-	return c, nil
+	c.options = append(append(c.options, warning), expiry...)
+	return c, notWritten(err)
 }
 
 // notWritten is for the error of a step before a subscription's write. Its doubt is not about the caller's write.
@@ -270,7 +270,7 @@ func listSubscriptions(q *request) (failure error) {
 	err = q.readEach(keysOf(found), true, func(session client.Session[[]byte]) bool {
 		it, err := subscriptions.decode(session)
 		failure = err
-		if failure == nil {
+		if failure == nil && !it.lingers() {
 			list, failure = append(list, it.Meta.Data), q.hold(it.size)
 		}
 		return failure == nil

@@ -66,7 +66,7 @@ func (q *request) modify(k kind, edit func(old *item) (change, error)) (outcome,
 func (q *request) modifyFrom(first int, k kind, edit func(old *item) (change, error)) (outcome, error) {
 	mustRelease := false
 	for attempt := first; q.idempotency == nil || attempt < keyedAttempts; attempt++ {
-		old, err := q.load(q.ctx, k, q.id)
+		old, err := q.loadToReplace(k)
 		if old != nil && attempt == first {
 			err = q.hold(2 * old.size)
 		}
