@@ -33,6 +33,7 @@ func TestAFencedOwnerCannotWriteWithAFenceThatItHasRead(t *testing.T) {
 	_, errs["Delete"] = old.Delete(ctx, key, fence)
 	_, errs["Modify"] = old.Modify(ctx, key, fence, func(*client.Session[[]byte]) error { return nil })
 	_, errs["TakeOver"] = old.TakeOver(ctx, client.Filter{Owner: heirName}, func(client.Info) string { return oldName })
+	_, errs["FenceOwner"] = c.FenceOwner(ctx, heirName, client.Fencing{Heirs: []string{"third"}, TTL: time.Hour})
 	transaction, batch, pipeline := old.Transaction(), old.Batch(), old.Pipeline()
 	transaction.Update(key, fence, nil)
 	_, errs["Transaction"] = transaction.Commit(ctx)

@@ -36,8 +36,9 @@ const (
 // a group's buffer, the handovers go at the pace of the consumers that are working. The owner is shut out at once all the same.
 //
 // It returns how many sessions it knows to have been handed over, even with an error. A group that is down does not stop the others.
-// It may be repeated, and several survivors may call it at once. Each should be among the heirs that it names, so that one which
-// has been fenced itself can fence no other. The error is ErrFenced if an heir has itself been fenced, and otherwise
+// It may be repeated, and several survivors may call it at once. Each should have [Options.Owner] or be among the heirs that it names,
+// so that one which has been fenced itself can fence no other. Below feature level 8 only the second has that effect.
+// The error is ErrFenced if an heir or this process has itself been fenced, and otherwise
 // ErrUnknown if only part of the work was done.
 func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (handedOver int, err error) {
 	options := []any{"PREFIX", how.Prefix, "TTL", milliseconds(cmp.Or(how.TTL, Forever))}
@@ -47,6 +48,10 @@ func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (han
 	var w fleetWrite
 	var count atomic.Int64
 	err = c.inAllGroups(ctx, fencingsAtOnce, func(ctx context.Context, a anchor) error {
+		options, err := c.withSender(ctx, a, options)
+		if err != nil {
+			return err
+		}
 		for cursor := "0"; ; {
 			reply, err := c.doAnchored(ctx, lasting, append([]any{"OWNER.FENCE", a.key, owner, "CURSOR", cursor, "ID", rand.Text()}, options...)...)
 			err = w.step(reply, err)
@@ -66,6 +71,21 @@ func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (han
 		err = w.outcome(err)
 	}
 	return int(count.Load()), err
+}
+
+// namedFencesLevel is the feature level from which OWNER.FENCE takes BY.
+const namedFencesLevel = 8
+
+// withSender adds this process's name to the options of OWNER.FENCE, if it has one and the group takes it.
+func (c *Client) withSender(ctx context.Context, a anchor, options []any) ([]any, error) {
+	if c.options.Owner == "" {
+		return options, nil
+	}
+	level, err := c.Raw().FeatureLevel(ctx, []byte(a.key))
+	if level < namedFencesLevel {
+		return options, err
+	}
+	return append(slices.Clip(options), "BY", c.options.Owner), nil
 }
 
 // UnfenceOwner lifts those of an owner's fences whose prefixes begin with this one, so that its name can be used again.

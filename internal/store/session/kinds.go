@@ -90,7 +90,7 @@ func init() {
 		Open:   {perform: (*Store).restore, level: 2},
 
 		Date:         {perform: (*Store).date, level: EventsLevel},
-		FenceOwner:   {perform: (*Store).fenceOwner, level: EventsLevel, subject: anchor, traits: limited | counts, weight: byPage},
+		FenceOwner:   {perform: (*Store).fenceOwner, level: EventsLevel, levelOf: (*Op).levelOfFence, subject: anchor, traits: limited | counts, weight: byPage},
 		UnfenceOwner: {perform: (*Store).unfenceOwner, level: EventsLevel, subject: anchor, traits: counts | frees, weight: byKeyAlone},
 		ReadTimers:   {perform: (*Store).readTimers, subject: oneKey},
 		ListFences:   {perform: (*Store).listFences, subject: anchor, weight: byPage},

@@ -171,16 +171,32 @@ func (s *Store) addFence(owner, prefix []byte, ttl time.Duration) {
 	s.useEvents()
 }
 
-// fenceOwner fences an owner, and does one step of handing its sessions over. An heir that is itself fenced makes it fail with Fenced.
+// NamedFencesLevel is the feature level of a FenceOwner whose IfOwner names its sender.
+const NamedFencesLevel = EighthLevel
+
+func (op *Op) levelOfFence() int {
+	if len(op.IfOwner) > 0 {
+		return NamedFencesLevel
+	}
+	return 0
+}
+
+// fenceOwner fences an owner, and does one step of handing its sessions over. An heir or a sender that is itself fenced makes it fail with Fenced.
 func (s *Store) fenceOwner(op *Op, res *Result) Status {
 	from, ok := s.rowOf(op)
 	if !ok {
 		return Conflict
 	}
+	isFenced := func(owner []byte) bool {
+		return slices.ContainsFunc(op.prefixes(), func(prefix []byte) bool { return s.fenced.overlap(owner, prefix, s.now) })
+	}
+	if len(op.IfOwner) > 0 && !bytes.Equal(op.IfOwner, op.Key) && isFenced(op.IfOwner) {
+		return Fenced
+	}
 	var heirs [][]byte
 	for l := range op.Labels.All() {
 		heirs = append(heirs, l.Name)
-		if bytes.Equal(l.Name, op.Key) || slices.ContainsFunc(op.prefixes(), func(prefix []byte) bool { return s.fenced.overlap(l.Name, prefix, s.now) }) {
+		if bytes.Equal(l.Name, op.Key) || isFenced(l.Name) {
 			return Fenced
 		}
 	}

@@ -21,6 +21,8 @@ func parseFenceOwner(c *Call, op *session.Op) {
 			}
 		case op.Cursor == 0 && c.Option("CURSOR"):
 			op.Cursor = c.cursor()
+		case op.IfOwner == nil && c.Option("BY"):
+			op.IfOwner = c.Name("the sender")
 		case c.Option("HEIR"):
 			heir := c.Name("an heir")
 			if bytes.Equal(heir, op.Key) || c.labels == session.MaxHeirs {
@@ -48,7 +50,7 @@ func parseListFences(c *Call, op *session.Op) {
 }
 
 var fenceFailures = map[session.Status]Failure{
-	session.Fenced:   "FENCED an heir has itself been fenced: name only owners that are alive",
+	session.Fenced:   "FENCED an heir has itself been fenced, or the sender has: name only owners that are alive",
 	session.Conflict: OldCursor,
 	session.TooMany: Failure(fmt.Sprintf("ERR a group may have %d fenced owners: "+
 		"send OWNER.UNFENCE for those that are gone for good, and give new fences a TTL", session.MaxFencedOwners)),

@@ -105,7 +105,7 @@ func Commands() map[string]*Command {
 	addEventCommands(byName)
 	op("SESSION.SCHEDULE", -3, "key fence [IFOWNER owner] [IFVERSION v] "+timerEdits+" [ID id]", session.Touch, parseSchedule, replyWritten)
 	op("SESSION.TIMERS", 2, "key", session.ReadTimers, parseKey, replyTimers)
-	op("OWNER.FENCE", -3, "anchor owner [PREFIX prefix] [TTL ms] [HEIR new-owner]... [CURSOR cursor] [ID id]", session.FenceOwner, parseFenceOwner, replyFenced)
+	op("OWNER.FENCE", -3, "anchor owner [PREFIX prefix] [TTL ms] [HEIR new-owner]... [BY sender] [CURSOR cursor] [ID id]", session.FenceOwner, parseFenceOwner, replyFenced)
 	op("OWNER.UNFENCE", -3, "anchor owner [PREFIX prefix] [ID id]", session.UnfenceOwner, parseUnfenceOwner, replyInteger)
 	op("OWNER.FENCES", -2, "anchor [AFTER owner]", session.ListFences, parseListFences, replyFences)
 
