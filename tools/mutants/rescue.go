@@ -23,6 +23,6 @@ var rescueMutants = []mutant{
 		{restoreSteps, "if step.Floor == 0 {", "if true {"},
 	}},
 	{"rescue: a restore is resumed whatever the other groups have done", "TestAConfirmationLapsesIfAGroupRestartsBeforeItIsEmptied", []edit{
-		{restorePlan, "p.name() == id && ", ""},
+		{restorePlan, "(p.name() == id || p.hasOnlyToOpen()) && ", ""},
 	}},
 }
