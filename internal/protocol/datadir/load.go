@@ -19,7 +19,7 @@ func (d *Dir) ForgetReading() {
 
 // LoadAsItScans has the next scan of a large log do most of the work of Load.
 func (d *Dir) LoadAsItScans() {
-	d.cache.NewSink = func(log *storage.LogInfo) storage.Sink { return replica.NewLoader(log, d.Limits.Retained) }
+	d.cache.NewSink = func(log *storage.LogInfo) storage.Sink { return replica.NewLoader(d.Disk, log, d.Limits.Retained) }
 	d.loadsAhead = true
 }
 

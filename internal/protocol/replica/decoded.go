@@ -21,17 +21,31 @@ type Decoded struct {
 const mostDecoded = 8 << 20
 
 // Decode is [CheckEntries] for a caller that will pass the result to [Replica.Expect]. Any goroutine may call it.
-func Decode(entries []*pb.Entry) (decoded []Decoded, err error) {
-	size := 0
+func Decode(entries []*pb.Entry) ([]Decoded, error) {
+	decoded, _, err := decode(entries, checkChange)
+	return decoded, err
+}
+
+// decodeStored is Decode for entries that may include foundings. It also returns the memory that the result holds.
+func decodeStored(entries []*pb.Entry) (_ []Decoded, size int, _ error) {
+	return decode(entries, func(e *pb.Entry) error {
+		if e.GetType() == foundingType {
+			return checkFounding(e)
+		}
+		return checkChange(e)
+	})
+}
+
+func decode(entries []*pb.Entry, checkOther func(*pb.Entry) error) (decoded []Decoded, size int, err error) {
 	for _, e := range entries {
 		var outline *session.Outlined
 		if data := e.GetData(); e.GetType() == pb.EntryNormal {
 			outline, err = session.DecodeEntry(data[min(len(data), HeaderSize):])
 		} else {
-			err = checkChange(e)
+			err = checkOther(e)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("entry %d: %w", e.GetIndex(), err)
+			return nil, 0, fmt.Errorf("entry %d: %w", e.GetIndex(), err)
 		}
 		size += outline.Size()
 		if outline != nil && size <= mostDecoded {
@@ -40,7 +54,7 @@ func Decode(entries []*pb.Entry) (decoded []Decoded, err error) {
 			outline.Free()
 		}
 	}
-	return decoded, nil
+	return decoded, min(size, mostDecoded), nil
 }
 
 // Expect takes over what Decode has returned, for entries that the replica may come to apply.

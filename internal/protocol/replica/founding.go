@@ -43,7 +43,7 @@ func foundingIn(e *pb.Entry) (l loggedFounding, err error) {
 	return l, l.Roster.Check()
 }
 
-// applyFounding applies an entry that has passed checkStored. A replica that only follows the roster has no sessions.
+// applyFounding applies an entry that has passed decodeStored. A replica that only follows the roster has no sessions.
 func (r *Replica) applyFounding(e *pb.Entry) {
 	l, _ := foundingIn(e)
 	r.Roster, r.TailKey = l.Roster, l.TailKey
@@ -52,18 +52,6 @@ func (r *Replica) applyFounding(e *pb.Entry) {
 		r.Sessions.RaiseCounter(l.Counter)
 		r.Sessions.RaiseLevel(l.Roster.Level)
 	}
-}
-
-// checkStored is CheckEntries for entries that may include foundings.
-func checkStored(entries []*pb.Entry) (err error) {
-	for i := 0; i < len(entries) && err == nil; i++ {
-		if entries[i].GetType() == foundingType {
-			err = checkFounding(entries[i])
-		} else {
-			err = CheckEntries(entries[i : i+1])
-		}
-	}
-	return err
 }
 
 func checkFounding(e *pb.Entry) error {

@@ -79,9 +79,11 @@ func (in *Inbound) takeEntries(c *message.Chunk) (*Replica, error) {
 	} else if !c.Last {
 		return nil, nil
 	}
-	if err := checkStored(in.entries); err != nil {
+	decoded, _, err := decodeStored(in.entries)
+	if err != nil {
 		return nil, err
 	}
+	r.Expect(decoded)
 	r.Tail = in.entries
 	r.applyTail(^uint64(0))
 	sameRoster := bytes.Equal(binfmt.JSON(r.Roster), binfmt.JSON(in.Head.Roster))

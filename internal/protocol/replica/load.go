@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
@@ -10,33 +11,50 @@ import (
 
 // A Reader reads a log that was found on disk. See [storage.Dir].
 type Reader interface {
-	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
+	ReadInto(*storage.LogInfo, storage.Sink) error
+	Overlap(task func()) (wait func())
 }
 
 // A loader builds a replica from a log, as far as the records say that it is committed.
 type loader struct {
 	*Replica
 	snapshot   *session.Loader
-	expander   session.ChunkExpander
 	err        error // of the snapshot's meta
 	trailBytes int64
+	commit     uint64 // no later entry is applied, whatever a record says
 }
 
 // NewLoader returns a sink with which a scan does most of the work of Load.
-func NewLoader(log *storage.LogInfo, trailBytes int64) storage.Sink {
-	l := &loader{Replica: &Replica{Applied: log.Base}, snapshot: session.NewLoader(), trailBytes: trailBytes}
+func NewLoader(disk Reader, log *storage.LogInfo, trailBytes int64) storage.Sink {
+	l := &loader{Replica: &Replica{Applied: log.Base}, trailBytes: trailBytes, commit: math.MaxUint64}
+	l.snapshot = session.NewLoader()
 	l.TailKey, l.err = decodeMeta(log.Meta, &l.Roster)
 	return l
 }
 
-func (l *loader) Chunk(chunk []byte) error { return cmp.Or(l.err, l.snapshot.Add(chunk)) }
+func (l *loader) Chunk(chunk []byte) storage.Step {
+	items, free, err := session.ExpandChunk(chunk)
+	if err != nil {
+		return storage.Refusal(err)
+	}
+	return storage.Step{Bytes: cap(items), Take: func() error {
+		defer free()
+		return cmp.Or(l.err, l.snapshot.Add(items))
+	}}
+}
 
-func (l *loader) Expand(chunk []byte) ([]byte, error) { return l.expander.Expand(chunk) }
+func (l *loader) Record(record storage.Record) storage.Step {
+	decoded, size, err := decodeStored(record.Entries)
+	if err != nil {
+		return storage.Refusal(err)
+	}
+	return storage.Step{Bytes: size, Take: func() error {
+		l.Expect(decoded)
+		return l.take(record)
+	}}
+}
 
-func (l *loader) Check(record storage.Record) error { return checkStored(record.Entries) }
-
-// Record takes one that has passed Check.
-func (l *loader) Record(record storage.Record) error {
+func (l *loader) take(record storage.Record) error {
 	if l.Sessions == nil && l.err == nil {
 		l.Sessions, l.err = l.snapshot.Done()
 	}
@@ -44,7 +62,7 @@ func (l *loader) Record(record storage.Record) error {
 		return l.err
 	}
 	l.Tail = Overwrite(l.Tail, record.Entries)
-	l.applyTail(record.Commit)
+	l.applyTail(min(record.Commit, l.commit))
 	l.Trail.trim(l.trailBytes)
 	return nil
 }
@@ -54,22 +72,17 @@ func (l *loader) Record(record storage.Record) error {
 func Load(disk Reader, log *storage.LogInfo, trailBytes int64) (*Replica, error) {
 	sink, rest := log.Resume()
 	if sink == nil {
-		sink = NewLoader(log, trailBytes)
+		sink = NewLoader(disk, log, trailBytes)
 	}
-	err := disk.Read(rest, sink.Chunk, func(record storage.Record) error {
-		if err := sink.Check(record); err != nil {
-			return err
-		}
-		record.Commit = min(record.Commit, log.Commit)
-		return sink.Record(record)
-	})
+	l := sink.(*loader)
+	l.commit = log.Commit
+	err := disk.ReadInto(rest, l)
 	if err == nil {
-		err = sink.Record(storage.Record{Commit: log.Commit})
+		err = l.take(storage.Record{Commit: log.Commit})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
-	r := sink.(*loader).Replica
-	r.SetSource(log)
-	return r, nil
+	l.SetSource(log)
+	return l.Replica, nil
 }

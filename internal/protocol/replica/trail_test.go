@@ -50,7 +50,8 @@ func TestRaftIsNeverGivenAFounding(t *testing.T) {
 	}
 	r.Found(roster.FoundingID{1}, 1, false, voters, time.Time{})
 	r.LogFounding()
-	if stored, appended := checkStored(r.Trail.Entries), CheckEntries(r.Trail.Entries); stored != nil || appended == nil {
+	_, _, stored := decodeStored(r.Trail.Entries)
+	if appended := CheckEntries(r.Trail.Entries); stored != nil || appended == nil {
 		t.Errorf("on disk: %v; in an append: %v", stored, appended)
 	}
 }

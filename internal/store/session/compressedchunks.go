@@ -2,6 +2,8 @@ package session
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 
 	"example.com/muster/internal/store/compress"
 )
@@ -65,17 +67,24 @@ func (c *chunkCompressor) sawSession(chunk, encoded []byte) {
 	c.spans = append(c.spans, compress.Span{From: end - len(r.value), To: end, Window: c.audience(r.key)})
 }
 
-// A ChunkExpander undoes the compression of chunks. A Loader has its own, and takes them in either form.
-type ChunkExpander struct{ decoder compress.Decoder }
+var (
+	chunkDecoders  = sync.Pool{New: func() any { return new(compress.Decoder) }}
+	expandedChunks = sync.Pool{New: func() any { return new([]byte) }}
+)
 
-// Expand returns a chunk's items, which are valid until the next call.
-func (x *ChunkExpander) Expand(chunk []byte) ([]byte, error) {
+// ExpandChunk returns a chunk's items, which are valid until free is called, and for as long as the chunk is.
+// Any goroutine may call it. A Loader takes chunks in either form.
+func ExpandChunk(chunk []byte) (items []byte, free func(), _ error) {
 	if !isCompressed(chunk) {
-		return chunk, nil
+		return slices.Clip(chunk), func() {}, nil
 	}
-	items, err := x.decoder.Decode(chunk[1:], compress.MaxText)
+	decoder := chunkDecoders.Get().(*compress.Decoder)
+	defer chunkDecoders.Put(decoder)
+	items, err := decoder.Decode(chunk[1:], compress.MaxText)
 	if err != nil {
-		return nil, fmt.Errorf("a chunk of the snapshot: %w", err)
+		return nil, func() {}, fmt.Errorf("a chunk of the snapshot: %w", err)
 	}
-	return items, nil
+	kept := expandedChunks.Get().(*[]byte)
+	*kept = append((*kept)[:0], items...)
+	return *kept, func() { expandedChunks.Put(kept) }, nil
 }

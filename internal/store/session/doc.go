@@ -39,7 +39,7 @@
 //	watch.go, atomic.go         transactions; counters.go has the counters in one
 //	move.go, parcel.go          moving hash slots between groups; serves.go refuses the rest
 //	tenure.go                   where each hash slot has been, by which a client's write is judged
-//	view.go, loader.go          writing and loading snapshots
+//	view.go, loader.go          writing and loading snapshots; loadrecords.go shares that work among cores
 //	replysegment.go             the part of a snapshot that later ones share
 //	table.go, arena.go          where records are kept, outside Go's heap
 //	keyindex.go, prefetch.go    how they are found, with few waits for memory

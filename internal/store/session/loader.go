@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,25 +16,31 @@ type Loader struct {
 	last  uint64 // the type of the last item
 	err   error
 
-	expander ChunkExpander
-
 	subscribed int       // how many consumers have been given their subscriptions
 	parcels    []*parcel // in the order of the item that lists them
+
+	follower recordFollower
 }
 
 // NewLoader returns a loader that awaits the first chunk.
 func NewLoader() *Loader {
+	return NewOverlappingLoader(func(task func()) func() { task(); return func() {} })
+}
+
+// NewOverlappingLoader returns a loader that gives part of its work to start, which may run it beside the caller's.
+// The store comes out the same.
+func NewOverlappingLoader(start func(task func()) (wait func())) *Loader {
 	s := New()
 	s.sessions.tags.building = true
-	return &Loader{store: s}
+	return &Loader{store: s, follower: recordFollower{start: start}}
 }
 
 // Add takes the next chunk, and does not keep it. An error is final.
 func (l *Loader) Add(chunk []byte) error {
-	if l.err == nil {
-		chunk, l.err = l.expander.Expand(chunk)
-	}
-	for d := newDecoder(chunk); d.More() && l.err == nil; {
+	items, free, err := ExpandChunk(chunk)
+	defer free()
+	l.err = cmp.Or(l.err, err)
+	for d := newDecoder(items); d.More() && l.err == nil; {
 		err := l.item(&d)
 		if d.Failed() {
 			err = errors.New("it is cut short")
@@ -198,25 +205,6 @@ func (l *Loader) event(encoded []byte) error {
 	return nil
 }
 
-func (l *Loader) record(t *table, p uint64, encoded []byte) error {
-	var r record
-	if !r.parseForeign(encoded) || p >= maxRows || max(r.version, r.fence) > l.store.counter || t != &l.store.sessions && !r.isSoundReservation() {
-		return errors.New("the record is malformed")
-	}
-	if _, taken := t.find(r.key); taken {
-		return fmt.Errorf("key %q comes twice", r.key)
-	}
-	if later, ok := t.used.next(row(p)); ok {
-		return fmt.Errorf("row %d comes after row %d", p, later)
-	}
-	t.insert(row(p), encoded)
-	if t == &l.store.sessions {
-		l.store.deadlines.set(row(p), r.deadline)
-		l.store.indexTimers(row(p), r.labels)
-	}
-	return nil
-}
-
 func (rs *replies) load(r reply) error {
 	if r.status() >= endOfStatuses {
 		return fmt.Errorf("status %d is unknown", r.status())
@@ -236,5 +224,5 @@ func (l *Loader) end(items uint64) error {
 	}
 	l.store.replies.index()
 	l.store.held.replies.index()
-	return nil
+	return l.follower.finish()
 }

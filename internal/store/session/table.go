@@ -16,21 +16,16 @@ type table struct {
 	// pages hold a cell for each row.
 	pages     []page
 	sparePage []cell // an empty one, so that a record that comes and goes allocates nothing
-	// hashSlots has that of each row in use, so that a move need not read every record.
-	hashSlots list[uint16]
 	used      rowSet
 	arena     arena
-	tally     tally
-	shares    shares
-	tags      tagIndex
 
 	count, pagesInUse int
 	// bytes is the length of all records, and padding what Go's allocator adds to the large ones.
 	bytes, padding int64
 	// searched is the slab at which compaction last stopped searching.
 	searched int
-	// heldLarge is set for good by the first record that is not small, or has many tags, and heldManyTags by the latter.
-	heldLarge, heldManyTags bool
+	// heldLarge is set for good by the first record that is not small.
+	heldLarge bool
 	// largest is the size of the largest record that it has ever held.
 	largest int
 
@@ -38,6 +33,15 @@ type table struct {
 	// snapshot starts a new one. See tablesnapshot.go.
 	epoch     uint32
 	snapshots []*tableSnapshot
+
+	// The rest are summaries, which follow from the records. During a load another goroutine has them, and a third the index.
+	shares shares
+	// hashSlots has that of each row in use, so that a move need not read every record.
+	hashSlots list[uint16]
+	tally     tally
+	tags      tagIndex
+	// heldManyTags is set for good by the first record that has many tags.
+	heldManyTags bool
 }
 
 type page struct {
@@ -75,20 +79,29 @@ func (t *table) find(key []byte) (row, bool) {
 
 // insert copies a record with a new key to a free row.
 func (t *table) insert(p row, encoded []byte) {
+	t.place(p, encoded)
+	t.index.add(keyOf(encoded), p)
+	t.summarize(p, encoded)
+}
+
+func (t *table) place(p row, encoded []byte) {
 	t.pages = growTo(t.pages, int(p/pageSize))
 	if t.pages[p/pageSize].cells == nil {
 		t.pages[p/pageSize] = t.newPage()
 	}
 	*t.writableCell(p) = t.store(encoded)
-	t.index.add(keyOf(encoded), p)
 	t.used.add(p)
-	t.hashSlots.growTo(int(p))
-	*t.hashSlots.at(int(p)) = uint16(keyspace.HashSlot(keyOf(encoded)))
 	t.pages[p/pageSize].count++
 	t.count++
+	t.account(uint32(len(encoded)), +1)
+}
+
+// summarize adds a new record to the summaries, and touches nothing else of the table.
+func (t *table) summarize(p row, encoded []byte) {
+	t.hashSlots.growTo(int(p))
+	*t.hashSlots.at(int(p)) = uint16(keyspace.HashSlot(keyOf(encoded)))
 	t.tally.add(encoded, +1)
 	t.shares.add(t.hashSlot(p), share{1, t.reindex(p, nil, encoded), int64(len(encoded))})
-	t.account(uint32(len(encoded)), +1)
 }
 
 // replace copies a record over the one with the same key.

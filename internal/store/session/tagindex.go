@@ -21,10 +21,9 @@ type tagIndex struct {
 	// serves at once, and each entry and each search then indexes a few more rows.
 	building bool
 	builtTo  row
+	old, new []posting // reused
 	// repeats counts, by the first byte of a posting, those that follow another of the same name in their record.
 	repeats [256]int32
-
-	old, new []posting // reused
 }
 
 // A posting is 32 bytes, which are compared as four numbers:
@@ -104,7 +103,7 @@ func (t *table) reindex(at row, old, encoded []byte) (added int32) {
 	had, has := len(x.old)+int(bit(prefix != nil && old != nil)), len(x.new)+int(bit(prefix != nil && encoded != nil))
 	x.postings += int64(has - had)
 	if has > fewValues {
-		t.heldLarge, t.heldManyTags = true, true
+		t.heldManyTags = true
 	}
 	if at < x.end() {
 		x.change(x.old, x.new)

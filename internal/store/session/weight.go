@@ -155,7 +155,7 @@ func labelsWeight(labels Labels) int {
 // RecordBytes returns the size of a session's record with the weight of its tags, or zero if it is small or
 // absent. It is free in a store that has only ever held small records.
 func (s *Store) RecordBytes(key []byte) int {
-	if !s.sessions.heldLarge {
+	if !s.sessions.heldLarge && !s.sessions.heldManyTags {
 		return 0
 	}
 	if p, ok := s.sessions.find(key); ok {

@@ -230,10 +230,13 @@ type sink struct {
 
 func newSink(f *storage.LogInfo) storage.Sink { return &sink{model: model{hasLog: true, base: f.Base}} }
 
-func (s *sink) Expand(chunk []byte) ([]byte, error) { return chunk, nil }
-func (s *sink) Check(storage.Record) error          { return nil }
-func (s *sink) Chunk(chunk []byte) error            { s.chunks = append(s.chunks, string(chunk)); return nil }
-func (s *sink) Record(r storage.Record) error       { s.model = s.with(r); return nil }
+func (s *sink) Chunk(chunk []byte) storage.Step {
+	return storage.Step{Take: func() error { s.chunks = append(s.chunks, string(chunk)); return nil }}
+}
+
+func (s *sink) Record(r storage.Record) storage.Step {
+	return storage.Step{Take: func() error { s.model = s.with(r); return nil }}
+}
 
 func TestARescanFindsWhatAFreshScanDoes(t *testing.T) {
 	resumed := 0
@@ -254,7 +257,7 @@ func TestARescanFindsWhatAFreshScanDoes(t *testing.T) {
 		}
 		if fed, rest := c.Log.Resume(); fed != nil {
 			resumed++
-			err := w.dir.Read(rest, fed.Chunk, fed.Record)
+			err := w.dir.ReadInto(rest, fed)
 			if got := fed.(*sink); err != nil || !slices.Equal(got.chunks, stateAt(w.saved.base)) || describe(got.entries) != describe(w.saved.entries) {
 				t.Fatalf("seed %d: error %v; the sink has %q and\n%v\nwant\n%v", seed, err, got.chunks, got.model, w.saved)
 			}
@@ -389,8 +392,19 @@ type choosySink struct {
 	ofChunks, ofRecords error
 }
 
-func (s choosySink) Expand(chunk []byte) ([]byte, error) { return chunk, s.ofChunks }
-func (s choosySink) Check(storage.Record) error          { return s.ofRecords }
+func (s choosySink) Chunk(chunk []byte) storage.Step {
+	if s.ofChunks != nil {
+		return storage.Refusal(s.ofChunks)
+	}
+	return s.Sink.Chunk(chunk)
+}
+
+func (s choosySink) Record(r storage.Record) storage.Step {
+	if s.ofRecords != nil {
+		return storage.Refusal(s.ofRecords)
+	}
+	return s.Sink.Record(r)
+}
 
 func TestASinkIsNotGivenWhatItHasRefused(t *testing.T) {
 	w, refusal := populate(t, open(memfs.New(), "data", 1)), errors.New("malformed")

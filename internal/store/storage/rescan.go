@@ -41,10 +41,15 @@ func (id prefixID) then(r *frameReader, end int64) prefixID {
 
 // Rescan is ScanLogs with a cache, which may be nil. Calls with one cache must not overlap.
 func (d *Dir) Rescan(c *ScanCache) (Contents, error) {
-	if c != nil {
-		c.met, c.before, c.start = nil, c.met, d.Start
+	if c == nil {
+		return d.ScanLogs()
 	}
-	return d.scanUntilStable(true, c)
+	c.met, c.before, c.start = nil, c.met, d.Start
+	found, err := d.scanUntilStable(true, c)
+	if c.feed != nil {
+		c.feed.drain()
+	}
+	return found, err
 }
 
 // once calls read, which reads the files that end the prefix id, unless the cache has the result.
@@ -61,11 +66,7 @@ func (s *logScan) once(id prefixID, read func() error) error {
 		s.beginFeeding()
 		err := read()
 		fed := s.feed != nil
-		if fed {
-			s.feed.give()
-			s.feed.await()
-			s.feed = nil
-		}
+		s.feed = nil
 		if err != nil || s.damage != nil {
 			return err
 		}
@@ -95,7 +96,7 @@ func (f *LogInfo) clone() LogInfo {
 func (s *logScan) beginFeeding() {
 	c, f := s.cache, s.found
 	if c.NewSink != nil && len(f.files) == 0 {
-		f.feed, c.NewSink = newFeed(c.NewSink(f), f.Base, c.start), nil
+		f.feed, c.NewSink = newFeed(newPipeline(c.NewSink(f), c.start), f.Base), nil
 		c.feed = f.feed
 	}
 	if f.isFed() {
@@ -110,6 +111,6 @@ func (s *logScan) beginFeeding() {
 func (c *ScanCache) DropSink() {
 	c.NewSink = nil
 	if c.feed != nil {
-		c.feed.sink = nil
+		c.feed.to = nil
 	}
 }
