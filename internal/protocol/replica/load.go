@@ -27,7 +27,7 @@ type loader struct {
 // NewLoader returns a sink with which a scan does most of the work of Load.
 func NewLoader(disk Reader, log *storage.LogInfo, trailBytes int64) storage.Sink {
 	l := &loader{Replica: &Replica{Applied: log.Base}, trailBytes: trailBytes, commit: math.MaxUint64}
-	l.snapshot = session.NewLoader()
+	l.snapshot = session.NewOverlappingLoader(disk.Overlap)
 	l.TailKey, l.err = decodeMeta(log.Meta, &l.Roster)
 	return l
 }
