@@ -61,6 +61,7 @@ func (l *loader) take(record storage.Record) error {
 	if l.err != nil {
 		return l.err
 	}
+	l.Sessions.DeferIndexing(true)
 	l.Tail = Overwrite(l.Tail, record.Entries)
 	l.applyTail(min(record.Commit, l.commit))
 	l.Trail.trim(l.trailBytes)
@@ -83,6 +84,7 @@ func Load(disk Reader, log *storage.LogInfo, trailBytes int64) (*Replica, error)
 	if err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
+	l.Sessions.DeferIndexing(false)
 	l.SetSource(log)
 	return l.Replica, nil
 }

@@ -21,6 +21,7 @@ type tagIndex struct {
 	// serves at once, and each entry and each search then indexes a few more rows.
 	building bool
 	builtTo  row
+	deferred bool      // see DeferIndexing
 	old, new []posting // reused
 	// repeats counts, by the first byte of a posting, those that follow another of the same name in their record.
 	repeats [256]int32
@@ -160,9 +161,13 @@ func (x *tagIndex) ascend(from posting, visit func(posting) bool) {
 	}
 }
 
+// DeferIndexing says whether an index that is being built is to stay as it is. Replaying a log needs
+// none, and would index and unindex each session that comes and goes. No answer depends on it.
+func (s *Store) DeferIndexing(deferred bool) { s.sessions.tags.deferred = deferred }
+
 // buildIndex adds about so many postings to an index that is being built.
 func (t *table) buildIndex(postings int) {
-	for x := &t.tags; x.building && postings > 0; postings -= max(len(x.new), 1) {
+	for x := &t.tags; x.building && !x.deferred && postings > 0; postings -= max(len(x.new), 1) {
 		at, more := t.used.next(x.builtTo)
 		x.building, x.builtTo = more && x.postings > 0, at+1
 		if x.building {
