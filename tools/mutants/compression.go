@@ -14,6 +14,9 @@ var compressionMutants = []mutant{
 	{"entries are compressed beside an older build", "store/session.TestNothingIsCompressedForBuildsThatCouldNotReadIt", []edit{
 		{"store/session/compressor.go", "s.level < CompressionLevel || ", ""},
 	}},
+	{"digits are packed beside an older build", "store/session.TestDigitsArePackedOnlyForBuildsThatCanReadThem", []edit{
+		{"store/session/compressor.go", "s.level >= PackedDigitsLevel", "true"},
+	}},
 	{"a long tail for a witness that has not invited it", "TestALongTailIsSentOnlyIfEveryReaderCanParseIt", []edit{
 		{notesFile, "c.answers() && !c.takesLongTails", "false"},
 	}},

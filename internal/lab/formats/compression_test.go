@@ -13,6 +13,15 @@ import (
 
 // A compressor may come to write other bytes, so these are only read: a snapshot with Huffman codes, and an entry with a diff and two windows.
 func TestCompressedSnapshotsAndEntriesOfLevel7CanBeRead(t *testing.T) {
+	readCompressed(t, session.CompressionLevel)
+}
+
+// These have packed digits too.
+func TestCompressedSnapshotsAndEntriesOfLevel8CanBeRead(t *testing.T) {
+	readCompressed(t, session.PackedDigitsLevel)
+}
+
+func readCompressed(t *testing.T, level int) {
 	value := func(n int) []byte {
 		var text []byte
 		for i := range 60 {
@@ -25,11 +34,11 @@ func TestCompressedSnapshotsAndEntriesOfLevel7CanBeRead(t *testing.T) {
 	second.Add(&session.Op{Kind: session.Set, Key: []byte("a"), Value: value(22)})
 	second.Add(&session.Op{Kind: session.Set, Key: []byte("b"), Value: value(3)})
 	want := session.New()
-	want.RaiseLevel(session.CompressionLevel)
+	want.RaiseLevel(level)
 	want.Apply(first.Writes())
 	want.Apply(second.Writes())
 
-	text, err := os.ReadFile("testdata/compressed-version-7.hex")
+	text, err := os.ReadFile(fmt.Sprintf("testdata/compressed-version-%d.hex", level))
 	require.NoError(t, err)
 	snapshotText, entryText, _ := strings.Cut(strings.TrimSpace(string(text)), "\n")
 	snapshot, _ := hex.DecodeString(snapshotText)

@@ -37,7 +37,7 @@ func TestDecodingGivesBackTheText(t *testing.T) {
 				spans = append(spans, Span{from, len(text), 5 * window})
 			}
 		}
-		e.Thorough, e.SeeksMore = rapid.Bool().Draw(t, "thorough"), rapid.Bool().Draw(t, "seeks more")
+		e.Effort, e.PacksDigits = Effort(rapid.IntRange(0, 2).Draw(t, "effort")), rapid.Bool().Draw(t, "packs digits")
 		compressed := e.Append(nil, text, spans)
 		if got, err := d.Decode(compressed, len(text)); err != nil || !bytes.Equal(got, text) {
 			t.Fatalf("got %q, %v", got, err)
@@ -112,7 +112,8 @@ func TestADiffIsAboutAsLongAsTheChange(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	text := document(1, 100)
-	f.Add((&Encoder{Thorough: true}).Append(nil, text, []Span{{0, len(text), 0}}))
+	f.Add((&Encoder{Effort: Thorough}).Append(nil, text, []Span{{0, len(text), 0}}))
+	f.Add((&Encoder{PacksDigits: true}).Append(nil, text, []Span{{0, 30, 0}, {30, 700, 1}}))
 	f.Add(new(Encoder).Append(nil, text, []Span{{10, 500, 0}, {600, 900, 1}, {900, 1200, 0}}))
 	diff, _ := AppendDiff(nil, text, document(2, 100), len(text))
 	f.Add(diff)

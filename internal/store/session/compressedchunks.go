@@ -19,10 +19,14 @@ type chunkCompressor struct {
 	spans    []compress.Span
 }
 
-// Compress makes Next compress its chunks, if the store's level allows that. Thorough takes twice as long, and saves more.
+// Compress makes Next compress its chunks, if the store's level allows that. Thorough takes longer, and saves more.
 func (v *View) Compress(audience Audience, thorough bool) {
-	if v.mayCompress {
-		v.compressor = &chunkCompressor{audience: audience, encoder: compress.Encoder{Thorough: thorough}}
+	if v.level < CompressionLevel {
+		return
+	}
+	v.compressor = &chunkCompressor{audience: audience}
+	if thorough {
+		v.compressor.encoder.Effort = compress.Thorough
 	}
 }
 
@@ -46,6 +50,7 @@ func (v *View) nextCompressed(buf []byte) []byte {
 	}
 	if len(c.chunk) <= compress.MaxText {
 		buf = c.encoder.Append(append(buf, compressedMark), c.chunk, c.spans)
+		c.encoder.PacksDigits = v.level >= PackedDigitsLevel // but not in the first chunk, from which an older build learns that it is too old
 		if c.effort.paid(len(c.chunk), len(buf)) {
 			return buf
 		}

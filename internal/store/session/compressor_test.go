@@ -54,6 +54,8 @@ func TestCompressedEntriesHaveTheEffectOfTheirWrites(t *testing.T) {
 	}
 	for seed := range uint64(20) {
 		r, leader, follower := rand.New(rand.NewPCG(seed, 0)), compressibleStore(), compressibleStore()
+		leader.RaiseLevel(CompressionLevel + int(seed/10))
+		follower.RaiseLevel(leader.Level())
 		var c Compressor
 		var log []entry
 		var applied, diffed int
@@ -127,9 +129,34 @@ func TestNothingIsCompressedForBuildsThatCouldNotReadIt(t *testing.T) {
 	}
 }
 
+// Nothing else could halve so few random digits.
+func TestDigitsArePackedOnlyForBuildsThatCanReadThem(t *testing.T) {
+	for level, want := range map[int]bool{PackedDigitsLevel - 1: false, PackedDigitsLevel: true} {
+		s, digits := compressibleStore(), func(n int) []byte { return fmt.Appendf(nil, "%x", randomBytes(byte(n), 500)) }
+		s.RaiseLevel(level)
+		entry, _ := new(Compressor).Compress(s, encodeOps(setOp("a", digits(0))), &Proposal{Round: 1})
+		for n := range 3 * chunkBytes / 1000 {
+			s.Apply(encodeOps(setOp(fmt.Sprint(n), append(digits(n), make([]byte, 400)...))))
+		}
+		view, l := s.View(), NewLoader()
+		view.Compress(nil, false)
+		chunks := allChunks(view)
+		isPacked := func(chunk []byte) bool { return bytes.HasPrefix(chunk, []byte{compressedMark, 1, 1}) }
+		if (entry != nil) != want || isPacked(chunks[0]) || isPacked(chunks[1]) != want {
+			t.Errorf("[level] at level %d an entry has %d bytes, and chunks begin with %x and %x", level, len(entry), chunks[0][:3], chunks[1][:3])
+		}
+		for _, chunk := range chunks {
+			_ = l.Add(chunk)
+		}
+		if loaded, err := l.Done(); err != nil || !sameState(s, loaded) {
+			t.Errorf("the snapshot loads as another store, or not at all: %v", err)
+		}
+	}
+}
+
 // Random digits have no repeats, so only Huffman codes can shorten them.
 func TestOnlyAnEntryOfADiskBlockOrMoreHasHuffmanCodes(t *testing.T) {
-	for digits, wantCodes := range map[int]bool{diskBlock / 2: false, 2 * diskBlock: true} {
+	for digits, wantCodes := range map[int]bool{compress.LeastCoded / 2: false, 2 * compress.LeastCoded: true} {
 		writes := encodeOps(setOp("a", fmt.Appendf(nil, "%x", randomBytes(1, digits/2))))
 		got, want := compressibleStore(), compressibleStore()
 		entry, _ := new(Compressor).Compress(got, writes, &Proposal{Round: 1})

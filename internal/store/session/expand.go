@@ -26,6 +26,9 @@ const (
 // CompressionLevel is the feature level from which entries and snapshots may be compressed.
 const CompressionLevel = SeventhLevel
 
+// PackedDigitsLevel is that from which their digits may be packed.
+const PackedDigitsLevel = EighthLevel
+
 func (d *decoder) cutDiffMark() bool {
 	if d.Rest()[0] != diffMark {
 		return false

@@ -90,7 +90,7 @@ type View struct {
 	items         uint64
 	chunkBytes    int // about the size of the next chunks before they are compressed, if set
 
-	mayCompress    bool
+	level          int
 	compressor     *chunkCompressor // nil unless Compress has been called
 	encoded, given int64            // the bytes of its chunks so far, before compression and after
 
@@ -176,7 +176,7 @@ func (s *Store) View() *View {
 		head, items = append(cut(head), item...), items+1
 	}
 	return &View{
-		head: append(full, head), items: items, pieces: pieces, mayCompress: s.level >= CompressionLevel,
+		head: append(full, head), items: items, pieces: pieces, level: s.level,
 		tenures:  slices.Collect(s.moves.tenures.runs(keyspace.Range{Last: keyspace.HashSlots - 1})),
 		events:   s.feed.events.clone(),
 		selected: s.selective.save(),
