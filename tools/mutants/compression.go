@@ -6,7 +6,7 @@ var compressionMutants = []mutant{
 		{"store/session/compressor.go", "uint64(age) < p.Round-p.Applied", "age > age"},
 	}},
 	{"a diff is applied to any version", "store/session.TestAnEntryIsVoidEverywhereIfASessionIsNotAsItsLeaderForesaw", []edit{
-		{"store/session/expand.go", "e.version != d.Number()^op.Fence", "d.Number() > 1<<63"},
+		{"store/session/expand.go", "e.version != d.version", "false"},
 	}},
 	{"compressed entries are believed", "store/session.TestAMalformedCompressedEntryIsRefused", []edit{
 		{"store/session/check.go", "return checkCompressed(d.Rest())", "return nil, nil"},

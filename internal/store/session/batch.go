@@ -114,8 +114,8 @@ func (d *decoder) op(op *Op) (encoded []byte) {
 	return start[:len(start)-len(d.Rest())]
 }
 
-// fields decodes the next op, or fails the decoder.
-func (d *decoder) fields(op *Op) {
+// fields decodes the next op, or fails the decoder. It returns how much input was left after the op's Value.
+func (d *decoder) fields(op *Op) (afterValue int) {
 	var v [8]uint64
 	d.Numbers(v[:])
 	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(v[0]), Flags(v[1]&^(hasIfOwner|hasAfter)), v[2], v[3]
@@ -123,7 +123,7 @@ func (d *decoder) fields(op *Op) {
 	var f [5][]byte
 	d.Fields(f[:])
 	op.Key, op.Owner, op.ID, op.Labels, op.Value = f[0], f[1], f[2], f[3], f[4]
-	op.Keys = op.Keys[:0]
+	op.Keys, afterValue = op.Keys[:0], len(d.Rest())
 	for n := d.Number(); n > 0 && !d.Failed(); n-- {
 		op.Keys = append(op.Keys, d.Bytes())
 	}
@@ -134,6 +134,7 @@ func (d *decoder) fields(op *Op) {
 	if v[1]&hasAfter != 0 {
 		op.After.Hi, op.After.Lo = d.Number(), d.Number()
 	}
+	return afterValue
 }
 
 // cutOp removes the first of some encoded ops if it is of a kind, and otherwise returns the zero Op.

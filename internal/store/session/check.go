@@ -40,20 +40,20 @@ func DecodeEntry(ops []byte) (*Outlined, error) {
 		return checkCompressed(d.Rest())
 	}
 	for d.More() {
-		if err := d.check(&op); err != nil {
+		if _, err := d.check(&op); err != nil {
 			return nil, err
 		}
 	}
 	return nil, need(!d.Failed(), errCutShort)
 }
 
-// check decodes the next op, and verifies it.
-func (d *decoder) check(op *Op) error {
-	d.fields(op)
+// check decodes the next op, as fields does, and verifies it.
+func (d *decoder) check(op *Op) (afterValue int, err error) {
+	afterValue = d.fields(op)
 	if err := op.check(); err != nil && !d.Failed() {
-		return fmt.Errorf("a write of kind %d: %w", op.Kind, err)
+		return 0, fmt.Errorf("a write of kind %d: %w", op.Kind, err)
 	}
-	return need(!d.Failed(), errCutShort)
+	return afterValue, need(!d.Failed(), errCutShort)
 }
 
 var (

@@ -210,6 +210,7 @@ func TestAMalformedCompressedEntryIsRefused(t *testing.T) {
 		"a diff to a value too long":    wrap(diffed(Set, 0, 0, MaxValue+1), MaxValue),
 		"a diff that is cut short":      wrap(diffed(Set, 0, 0), 0),
 		"a diff of what is not a value": wrap(diffed(Patch, 0, 0, 10), 0),
+		"a diff with a padded length":   wrap(bytes.Replace(diffed(Set, 0, 0, 10), []byte{4, 1}, []byte{0x84, 0, 1}, 1), 0),
 		"a mark with no op":             wrap([]byte{diffMark}, 0),
 		"a diff in a plain entry":       diffed(Set, 0, 0, 10),
 	} {

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"encoding/binary"
+	"slices"
 	"sync"
 
 	"example.com/muster/internal/store/compress"
@@ -29,16 +31,8 @@ const CompressionLevel = SeventhLevel
 // PackedDigitsLevel is that from which their digits may be packed.
 const PackedDigitsLevel = EighthLevel
 
-func (d *decoder) cutDiffMark() bool {
-	if d.Rest()[0] != diffMark {
-		return false
-	}
-	d.Byte()
-	return true
-}
-
 // An expander is memory for expanding an entry.
-type expander struct{ writes, value []byte }
+type expander struct{ writes []byte }
 
 var expanders = sync.Pool{New: func() any { return new(expander) }}
 
@@ -55,7 +49,7 @@ func (s *Store) ApplyDecoded(writes []byte, o *Outlined, enter func()) (isVoid b
 		}
 		x := expanders.Get().(*expander)
 		defer expanders.Put(x)
-		writes, isVoid = s.expand(x, o.outline)
+		writes, isVoid = s.expand(x, o)
 		o.Free()
 	}
 	enter()
@@ -63,61 +57,33 @@ func (s *Store) ApplyDecoded(writes []byte, o *Outlined, enter func()) (isVoid b
 	return isVoid
 }
 
-func (s *Store) expand(x *expander, outline []byte) (_ []byte, isVoid bool) {
-	x.writes = x.writes[:0]
-	for d := newDecoder(outline); d.More() && !isVoid; {
-		var isDiffed [lookahead]bool
-		ops := s.decoded[:0]
-		for len(ops) < lookahead && d.More() {
-			isDiffed[len(ops)] = d.cutDiffMark()
-			ops = d.appendDecoded(ops)
+// expand returns the outline with a value in place of each diff.
+func (s *Store) expand(x *expander, o *Outlined) (_ []byte, isVoid bool) {
+	writes, copied := x.writes[:0], int32(0)
+	for diffs := range slices.Chunk(o.diffs, lookahead) {
+		var room [lookahead]chain
+		chains := room[:len(diffs)]
+		for i := range diffs {
+			chains[i] = s.sessions.chainOf(diffs[i].key)
 		}
-		chains := s.prefetchSessions(ops)
-		for i := range ops {
+		followToRecords(chains)
+		for i := range diffs {
 			prefetchAhead(chains, i)
-			if !isDiffed[i] {
-				x.writes = append(x.writes, ops[i].encoded...)
-			} else if !s.undiff(x, &ops[i].op) {
-				isVoid = true
+			d := &diffs[i]
+			e := lookUp(&s.sessions, d.key)
+			if !e.found || e.version != d.version {
+				return nil, true
 			}
-			ops[i].reset()
+			writes = append(append(writes, o.outline[copied:d.mark]...), o.outline[d.mark+1:d.value]...)
+			patched, ok := compress.AppendPatched(binary.AppendUvarint(writes, uint64(d.size)), e.value, o.outline[d.steps:d.end])
+			if !ok {
+				return nil, true
+			}
+			writes, copied = patched, d.end
 		}
-		clear(chains)
 	}
-	if isVoid {
-		return nil, true
-	}
+	x.writes = append(writes, o.outline[copied:]...)
 	return x.writes, false
-}
-
-// prefetchSessions is the part of prefetch that diffs need.
-func (s *Store) prefetchSessions(ops []decodedOp) []chain {
-	chains := s.chains[:len(ops)]
-	for i := range ops {
-		chains[i] = s.sessions.chainOf(ops[i].op.Key)
-	}
-	follow(chains)
-	for i := range chains[:min(recordsAhead, len(ops))] {
-		chains[i].prefetchRecord()
-	}
-	return chains
-}
-
-func prefetchAhead(chains []chain, i int) {
-	if i+recordsAhead < len(chains) {
-		chains[i+recordsAhead].prefetchRecord()
-	}
-}
-
-func (s *Store) undiff(x *expander, op *Op) (ok bool) {
-	d, e := newDecoder(op.Value), lookUp(&s.sessions, op.Key)
-	if !e.found || e.version != d.Number()^op.Fence {
-		return false
-	}
-	x.value, ok = compress.AppendPatched(x.value[:0], e.value, d.Rest())
-	op.Value = x.value
-	x.writes = appendOp(x.writes, op)
-	return ok
 }
 
 // HasBases reports whether the entry that is to be applied next, and for which Compress returned these, is not void.

@@ -123,11 +123,32 @@ func (s *Store) prefetch(ops []decodedOp) []chain {
 			s.replies.prefetch(ops[i].id)
 		}
 	}
+	followToRecords(chains)
+	return chains
+}
+
+// prefetchSessions is the part of prefetch that diffs need.
+func (s *Store) prefetchSessions(ops []decodedOp) []chain {
+	chains := s.chains[:len(ops)]
+	for i := range ops {
+		chains[i] = s.sessions.chainOf(ops[i].op.Key)
+	}
+	followToRecords(chains)
+	return chains
+}
+
+// followToRecords is follow, and asks for the whole of the first few records. prefetchAhead asks for the others in turn.
+func followToRecords(chains []chain) {
 	follow(chains)
-	for i := range chains[:min(recordsAhead, len(ops))] {
+	for i := range chains[:min(recordsAhead, len(chains))] {
 		chains[i].prefetchRecord()
 	}
-	return chains
+}
+
+func prefetchAhead(chains []chain, i int) {
+	if i+recordsAhead < len(chains) {
+		chains[i+recordsAhead].prefetchRecord()
+	}
 }
 
 // prefetch asks for the beginning of a batch, which another thread may have made.
