@@ -20,6 +20,8 @@ type phase struct {
 	span
 	stacks string         // the file of recordStacks
 	result *report.Result // nil if the phase goes as fast as it can
+	// checkpoints is as of the end of the phase.
+	checkpoints checkpointCounts
 }
 
 // runAccounted offers each rate to one loaded fleet, which may drain between them.
@@ -52,7 +54,7 @@ func (a *account) record(name string, run func() *report.Result) {
 	defer recordStacks(p.stacks)()
 	first := len(a.take()) - 1
 	p.result = run()
-	p.span = a.take()[first:]
+	p.span, p.checkpoints = a.take()[first:], a.lab.checkpoints
 	a.phases = append(a.phases, p)
 }
 
@@ -73,6 +75,7 @@ func (p phase) print(timeline bool) {
 		line("answered", fmt.Sprintf("%.0f a second, %d failed; writes %v ms, creates %v, reads %v", s.Goodput, s.Failed, s.Write, s.Create, s.Read))
 		line("write p99 of each 10 s", fmt.Sprintf("%.0f", r.Summary().WindowsP99))
 		line("write p99 of groups", tail(p99))
+		line("checkpoints finished while timed", p.checkpoints.String())
 		busy = p.until((warmup + time.Duration(s.Seconds*float64(time.Second))).Seconds())
 	}
 	line("cores", busy.cores())

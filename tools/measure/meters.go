@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -42,6 +43,7 @@ type metered struct {
 // Usage implements bench.Store. It meters the whole fleet, and ends the program if it cannot.
 func (m metered) Usage(context.Context, []int) map[string]bench.Usage {
 	usage := map[string]bench.Usage{}
+	m.lab.checkpoints.read(slices.Concat(m.lab.voters...))
 	if floor := m.lab.floor; floor != nil {
 		run, err := usageOfPid(floor.Pid)
 		m.lab.Must(err)
