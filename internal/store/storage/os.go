@@ -249,3 +249,9 @@ func call(op, path string, syscall func() error) error {
 		}
 	}
 }
+
+// IsCrowded reports whether the file system of a path is known to have less than a tenth of its room left.
+func IsCrowded(path string) bool {
+	var st unix.Statfs_t
+	return unix.Statfs(path, &st) == nil && st.Bavail < st.Blocks/10
+}

@@ -3,6 +3,7 @@ package storage_test
 import (
 	"path"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/muster/internal/lab/memfs"
@@ -80,6 +81,23 @@ func TestLargeSnapshotIsNotKeptForASmallStore(t *testing.T) {
 	check(t, w.run(w.cycle))
 	if used := disk.Usage("data"); used > 10_000 {
 		t.Fatalf("%d bytes in %q", used, disk.Files("data"))
+	}
+}
+
+func TestOnlyALargeLogOnACrowdedDiskKeepsNoSpares(t *testing.T) {
+	for _, c := range []struct{ large, crowded bool }{{false, true}, {true, false}, {true, true}} {
+		disk := memfs.New()
+		w := populate(t, open(disk, "data", 1))
+		w.dir.IsCrowded = func() bool { return c.crowded }
+		if c.large {
+			w.dir.CachedBytes = 1
+		}
+		check(t, w.run(w.cycle, w.cycle))
+		spares := slices.DeleteFunc(disk.Files("data"), func(file string) bool { return !strings.HasSuffix(file, ".closed.spare") })
+		if len(spares) == 0 != (c.large && c.crowded) {
+			t.Errorf("%+v: it has the spares %q", c, spares)
+		}
+		expect(t, w.dir, w.saved)
 	}
 }
 
