@@ -33,7 +33,7 @@ var largeMutants = []mutant{
 		{"protocol/replica/founding.go", "r.Sessions.RaiseCounter(l.Counter)", ""},
 	}},
 	{"large: a log of three times the state", "TestALargeVoterNeedsThreeTimesItsDataOnDisk", []edit{
-		{"tuning/flow/retention.go", "l.Checkpoint+snapshotBytes/2", "l.Checkpoint+3*snapshotBytes"},
+		{"tuning/flow/checkpoints.go", "c.limits.Checkpoint+l.State/2", "c.limits.Checkpoint+3*l.State"},
 	}},
 	{"large: few entries kept for a missing voter", "TestALargeVoterIsKeptAQuarterOfItsSizeInEntries", []edit{
 		{"tuning/flow/retention.go", "min(snapshotBytes/lackedShare, ", "min(0, "},
@@ -44,8 +44,8 @@ var largeMutants = []mutant{
 	{"large: a cached file is not read back", "store/storage.TestAFileIsReadBackOnlyIfTheScanMayHaveReadThePageCache", []edit{
 		{"store/storage/subdir.go", "file.IsCold()", "file != nil"},
 	}},
-	{"large: a kept log says nothing of compression", "TestAVoterThatHasRestartedStillAllowsForCompressionInItsLog", []edit{
-		{"protocol/voter/logwriter.go", "min(float64(batch.source.Bytes)/", "max(float64(batch.source.Bytes)/"},
+	{"large: the work of replaying a kept log is forgotten", "TestAVoterThatHasRestartedStillCountsTheWorkInItsLog", []edit{
+		{"protocol/voter/logwriter.go", "w.checkpoints.Kept(len(batch.source.Changes))", ""},
 	}},
 	{"large: a slow snapshot taken for a deadlock", "TestTheTimeToStoreASnapshotIsNotTakenForADeadlock", []edit{
 		{"protocol/voter/promise.go", "outage.VotingLength()", "outage.Length()"},

@@ -340,22 +340,26 @@ func TestOneOrderRecoversALargeGroupThatIsSlowToLoad(t *testing.T) {
 	}
 }
 
-func TestAVoterThatHasRestartedStillAllowsForCompressionInItsLog(t *testing.T) {
+// Each renewal logs a few bytes and rewrites 64 KiB. No process sees enough of them to reach its turn.
+func TestAVoterThatHasRestartedStillCountsTheWorkInItsLog(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Be(LoneWitness)
-		const sessions, each = 128, 2 << 10
-		w.Limits.Large, w.Limits.Checkpoint, w.SegmentBytes = 0, 8*each, 4*each
+		w.Limits.Large, w.Limits.Checkpoint = 0, 256<<10
 		_, b, _, _, _ := idling(w)
-		rewrite := func(count int) {
-			for i := range count {
-				w.Do(session.Op{Kind: session.Set, Key: []byte{'b', byte(i % sessions)}, Value: slices.Repeat(w.noise(each), 8)})
+		renew := func(count int) {
+			for range count {
+				w.Do(session.Op{Kind: session.Expire, Key: []byte("big"), TTL: time.Hour})
 			}
+			w.Run(second)
 		}
-		rewrite(sessions)
-		restart(&b)
-		seated(w, b)
-		rewrite(sessions / 4)
-		w.Run(second)
+		w.Do(session.Op{Kind: session.Set, Key: []byte("big"), Value: w.noise(64 << 10)})
+		for range 2 {
+			renew(45)
+			w.Require("it has written no snapshot yet", b.voter.Counters().Checkpoints == 0)
+			restart(&b)
+			seated(w, b)
+		}
+		renew(45)
 		w.Require("it has written a snapshot", b.voter.Counters().Checkpoints > 0)
 	})
 }

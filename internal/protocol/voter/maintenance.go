@@ -3,7 +3,6 @@ package voter
 import (
 	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/session"
 )
 
 // maintenance runs a member's background disk work, one task at a time. Once the member
@@ -15,8 +14,6 @@ type maintenance struct {
 	receipts *receipts
 	// planned is set from when a task is chosen until it ends, and running while its Job is under way.
 	planned, running bool
-	// view is that of the checkpoint that is running, if any.
-	view *session.View
 	// sawSeat is set once this member has applied its seat, and markedSeated once the manifest says so.
 	sawSeat, markedSeated bool
 	// reclaimed is set once it has freed the room in older subdirectories, which keeping a log does not wait for.
@@ -46,8 +43,8 @@ func (m *maintenance) plan() {
 		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside, own.UnlessContinued = false, false }); err != nil {
 			m.voter.diskFailed(err)
 		}
-	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.checkpointDue(m.pruned):
-		m.planCheckpoint()
+	case m.Applied.Index > 0 && !m.writer.installing():
+		m.considerCheckpoint()
 	}
 }
 
@@ -64,9 +61,6 @@ func (m *maintenance) schedule(prepare func() task) {
 		m.running = true
 		m.out.Jobs = append(m.out.Jobs, &Job{node: m.node, Background: true, Run: run, then: func() {
 			m.planned, m.running = false, false
-			if m.view != nil {
-				m.writer.shrinkage, m.view = m.view.Shrinkage(), nil
-			}
 			m.damaged = m.damaged && !m.pruned
 		}})
 	})
@@ -108,7 +102,11 @@ func (m *maintenance) prune() task {
 	}
 }
 
-func (m *maintenance) planCheckpoint() {
+func (m *maintenance) considerCheckpoint() {
+	due := m.writer.reviewLog(m.pruned)
+	if !due {
+		return
+	}
 	of, own := m.Replica, m.writer.own
 	snapshot, view := m.writer.snapshot()
 	m.schedule(func() task {
@@ -116,7 +114,6 @@ func (m *maintenance) planCheckpoint() {
 			return nil // a later snapshot has arrived
 		}
 		m.counters.Checkpoints++
-		m.view = view
 		return func() error {
 			defer view.Close()
 			return own.Checkpoint(snapshot)

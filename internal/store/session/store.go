@@ -54,6 +54,7 @@ type Store struct {
 
 	effort         [Chores]int64 // not replicated; see Effort
 	hiddenWork     int64         // not replicated; see HiddenWork
+	recordWork     int64         // not replicated; see ReplayWork
 	drainings      uint64        // not replicated; see Drainings
 	compactionOwed int           // bytes written or expired since the last step of compaction
 
@@ -151,6 +152,7 @@ func (s *Store) put(t *table, e *entry) Status {
 func (s *Store) store(t *table, e *entry) {
 	s.scratch = appendRecord(s.scratch[:0], &e.record)
 	s.hiddenWork += int64(max(0, len(s.scratch)-smallRecord))
+	s.recordWork += int64(KeyWeight + min(len(s.scratch), smallRecord))
 	if e.found {
 		t.replace(e.row, s.scratch)
 	} else {

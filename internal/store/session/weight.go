@@ -181,3 +181,6 @@ func (s *Store) RecordBound() int {
 // and that their size in the log does not show: rewriting large records, and
 // editing labels. Replaying the log does that work again.
 func (s *Store) HiddenWork() int64 { return s.hiddenWork }
+
+// ReplayWork returns the weight of all the work that writes have done on this store: HiddenWork, and storing each record.
+func (s *Store) ReplayWork() int64 { return s.hiddenWork + s.recordWork }

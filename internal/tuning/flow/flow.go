@@ -42,7 +42,7 @@ type Limits struct {
 	Retained, Spare int64
 	// RetainedForCatchUp is the most that stay for a follower that is still waiting for them.
 	RetainedForCatchUp int64
-	// Checkpoint is the least growth of the log, in bytes, between snapshots.
+	// Checkpoint is the growth of the log, in bytes, between snapshots of an empty state. See [Checkpoints].
 	Checkpoint int64
 	// Overrun is how much the log may grow during one checkpoint, besides a share of the state.
 	Overrun int64

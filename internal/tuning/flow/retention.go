@@ -105,27 +105,3 @@ func (r *Retention) syncsAfter(cfg *Config, p cutPoint) int64 {
 	entries := int64(r.points[len(r.points)-1].index - p.index)
 	return min(entries, (r.Applied-p.applied)/int64(max(cfg.Window, cfg.RoundBytes, 1)))
 }
-
-// CheckpointDue reports whether the log has grown enough for a new snapshot.
-// That grows with the state, so that snapshots are a bounded share
-// of what is written, and differs by slot, so that a group's voters do not all write one at once. A write of
-// forty bytes can rewrite a record of a megabyte, so the work of replaying the log counts besides its length.
-func (l *Limits) CheckpointDue(slot int, logBytes, hiddenWork, snapshotBytes int64) bool {
-	const workPerByte = 16
-	return logBytes+hiddenWork/workPerByte >= (l.Checkpoint+snapshotBytes/2)*int64(10+slot)/10
-}
-
-// ManyChanges reports whether a log has enough configuration entries for a new snapshot, however short it is. A leader logs one
-// in each second that has a write, and a restart parses them all at each of its steps. This allows it 0.2 s, and 0.8 s a GiB.
-func ManyChanges(slot, changes int, snapshotBytes int64) bool {
-	const least, bytesPerChange = 2048, 128 << 10
-	return int64(changes) >= (least+snapshotBytes/bytesPerChange)*int64(10+slot)/10
-}
-
-// Overruns reports whether the log has grown so much during a checkpoint that it must wait for its end.
-// A log that had filled the disk could never be shortened, since that takes room for a snapshot.
-//
-// With CheckpointDue, this keeps the log to the size of the state, and so the disk to three times that, beyond a constant.
-func (l *Limits) Overruns(grown, snapshotBytes int64) bool {
-	return grown > l.Overrun+snapshotBytes*3/10
-}
