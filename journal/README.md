@@ -147,6 +147,7 @@ and for [each series of runs](runs).
 - [a-leaders-own-time](a-leaders-own-time.md): A leader's own time is spread too thin to cut much
 - [aligned-rounds](aligned-rounds.md): Aligned rounds, and what else shortens a receipt
 - [benchmark-values](benchmark-values.md): What the benchmark's values hold
+- [checkpoint-turns](checkpoint-turns.md): Checkpoints take turns
 - [compression](compression.md): Compressing entries and snapshots
 - [eight-groups](eight-groups.md): The carrier has eight groups
 - [event-loop](event-loop.md): One event loop, and a voter that wakes one thread
