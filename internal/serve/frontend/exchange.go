@@ -132,7 +132,7 @@ func (s *Service) noteAnswer(b *burst) {
 	s.stats.Reads += uint64(b.reads)
 	s.stats.Writes += uint64(b.writes)
 	now := s.cfg.Backend.Now()
-	s.speed.count(b)
+	s.speed.count(b, now, s.load.unqueued.time)
 	s.load.noteAnswer(now, b, s.used[inFlight])
 	if s.cfg.Observe != nil {
 		s.cfg.Observe(now-b.submitted, b.reads, b.writes)

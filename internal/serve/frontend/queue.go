@@ -76,10 +76,13 @@ func (c *Conn) enterQueue(at int) {
 	}
 }
 
+// lacksRoom reports whether a paused connection's next command still does not fit.
+func (c *Conn) lacksRoom() bool { return c.wait.wanted > 0 && !c.fits(c.wait.wanted) }
+
 // mayResume reports whether reading a paused connection would get anywhere.
 func (c *Conn) mayResume() bool {
 	c.share()
-	hasRoom := c.wait.wanted == 0 || c.fits(c.wait.wanted) || c.mayHaveException() || c.sheds()
+	hasRoom := !c.lacksRoom() || c.mayHaveException() || c.sheds()
 	return hasRoom && !c.ending && c.wait.nextTurn <= c.service.turn && c.mayRead()
 }
 
@@ -157,6 +160,9 @@ const roomStep = time.Millisecond
 func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
 	s.publishClaim()
 	for _, a := range s.backlog {
+		if len(a.waiting) > 0 && a.waiting[0].lacksRoom() { // which it may for many intervals on end
+			s.load.noteLack(a.waiting[0].wait.wanted)
+		}
 		if i := slices.IndexFunc(a.waiting, (*Conn).mayResume); i >= 0 {
 			s.load.noteLack(a.waiting[i].wait.wanted)
 			return now

@@ -28,5 +28,5 @@ func (s *Store) Lighten(op *Op) (weight int) {
 		op.Flags &^= small
 		return 0
 	}
-	return byteWeight*op.size() + pageWeight/smallPages + s.sessions.largest
+	return ByteWeight*op.size() + pageWeight/smallPages + s.sessions.largest
 }

@@ -8,9 +8,9 @@ import "slices"
 const (
 	// KeyWeight is for finding one key and for copying a small record.
 	KeyWeight = 2 << 10
-	// byteWeight is for each byte of the op itself. Those of a write are sent
+	// ByteWeight is for each byte of the op itself. Those of a write are sent
 	// to four voters and stored by five.
-	byteWeight = 8
+	ByteWeight = 8
 	// collectionWeight is for each byte of a hash or a list, which is split and joined
 	// as well as copied. It allows for one whose elements are all tiny.
 	collectionWeight = 4
@@ -40,7 +40,7 @@ const (
 // of each key that it names, either into a reply or into a new record, and asks
 // recordBytes how large that record may be by the time the op runs.
 func (op *Op) Weight(recordBytes func(key []byte) int) int {
-	weight := byteWeight*op.size() + labelsWeight(op.Labels)
+	weight := ByteWeight*op.size() + labelsWeight(op.Labels)
 	switch by := kinds[op.Kind].weight; {
 	case by == byLookup:
 		return weight + MaxLookupKeys*MaxKey
