@@ -76,6 +76,11 @@ func (l *Limits) Weigh(writes, operations int, heavy bool) int {
 	return writes + operations*usualResult
 }
 
+// Share returns the part of the room for unanswered rounds that one of some weight takes.
+func (l *Limits) Share(weight int) float64 {
+	return min(float64(weight)/float64(l.RoundBytes), 1/float64(l.Rounds))
+}
+
 func entryBytes(m *pb.Message) (bytes int) {
 	for _, e := range m.GetEntries() {
 		bytes += len(e.GetData())

@@ -137,3 +137,36 @@ func TestAFullRoundIsLargerOnABusyMachine(t *testing.T) {
 		}
 	}
 }
+
+// Four rounds may be unanswered, and a hundred operations arrive in each millisecond.
+func TestLargeRoundsAreSpreadOverTheTimeThatAnAnswerTakes(t *testing.T) {
+	const rounds, each = 4, 100
+	var p Pacer
+	var began []time.Duration
+	now, waiting := Longest, 0
+	for _, takes := range []time.Duration{4 * ms, 40 * ms, 200 * ms, 4 * ms} {
+		largest := 0
+		for from := now; now < from+2*time.Second; now += ms {
+			for len(began) > 0 && now >= began[0]+takes {
+				began = began[1:]
+			}
+			p.Answered(now, len(began))
+			p.Arrived()
+			waiting += each
+			s := p.State()
+			s.Operations = waiting
+			if len(began) == rounds || now < s.Next() {
+				continue
+			}
+			p.Began(now, s, 2*ms)
+			p.Takes(1.0 / rounds)
+			if now > from+time.Second {
+				largest = max(largest, waiting)
+			}
+			began, waiting = append(began, now), 0
+		}
+		if want := each * int(takes/rounds/ms+1); largest > want {
+			t.Errorf("with answers in %v, a round had %d operations, want %d at most", takes, largest, want)
+		}
+	}
+}
