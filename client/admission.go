@@ -9,13 +9,16 @@ import (
 // A queue helps while a group is between leaders, or after a burst, because it then drains.
 // One that stands while its calls are being served only adds delay, and its thousands of
 // waiting goroutines slow the process down. So there are two bounds, as in CoDel:
-// Options.MaxCalls always, and an eighth of it once the queue has stood for standingAfter.
+// Options.MaxCalls always, and an eighth of it once the queue has stood for standingAfter and calls
+// are being refused. Without refusals it may be the backlog of a slow spell, so it has longestBacklog to drain.
 //
 // Under either bound a group may have no more calls than are still free, which is how
 // switches share their buffers. So no group, or set of groups, can shut out the others.
 const (
 	standingShare = 8
 	standingAfter = 500 * time.Millisecond
+	// longestBacklog is enough for a spell of a second, if a fifth of the groups' time is spare.
+	longestBacklog = 6 * time.Second
 	// calmAfter is how long no group must have been at the lower bound for it to be lifted.
 	calmAfter = 100 * time.Millisecond
 )
@@ -41,6 +44,7 @@ type admission struct {
 	// Only the watchdog uses these. They are readings of clock, and of refusals.
 	crowdedFrom, crowdedAt time.Duration
 	lastRefusals           uint64
+	standing               bool
 }
 
 // A share is one group's part in admission.
@@ -89,7 +93,10 @@ func (a *admission) transfer(from, to *share) {
 }
 
 // A census counts the calls in progress in one round of the watchdog.
-type census struct{ stalled, served, mostServed int64 }
+type census struct {
+	stalled, served, mostServed int64
+	shed                        bool // a voter has lately refused one for lack of room
+}
 
 func (c *census) add(s *share) {
 	if calls := s.calls.Load(); s.stalled.Load() {
@@ -108,14 +115,15 @@ func (c *Client) atOnce(wanted int) int { return min(wanted, max(int(c.admission
 func (a *admission) review(now time.Duration, c census) {
 	lower, refusals := a.lowerBound(), a.refusals.Load()
 	if now-a.crowdedAt > calmAfter {
-		a.crowdedFrom = now
+		a.crowdedFrom, a.standing = now, false
 	}
-	standing := now-a.crowdedFrom >= standingAfter
-	if c.served+c.mostServed >= lower || standing && refusals > a.lastRefusals {
+	refused, stood := refusals > a.lastRefusals, now-a.crowdedFrom
+	a.standing = a.standing || stood >= standingAfter && (refused || c.shed) || stood >= longestBacklog
+	if c.served+c.mostServed >= lower || a.standing && refused {
 		a.crowdedAt = now
 	}
 	a.lastRefusals = refusals
-	if standing {
+	if a.standing {
 		a.bound.Store(min(lower+c.stalled+a.moving.calls.Load(), a.maxCalls))
 	} else {
 		a.bound.Store(a.maxCalls)

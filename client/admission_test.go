@@ -10,7 +10,7 @@ func TestOnlyAQueueThatStandsWhileItIsServedIsCutShort(t *testing.T) {
 	a := &admission{maxCalls: 8000}
 	a.bound.Store(a.maxCalls)
 	var busy, other share
-	now := time.Hour
+	now, shed := time.Hour, false
 	// offer keeps so many calls wanting to be in progress in busy, and returns how many are at the end.
 	offer := func(calls int64, length time.Duration) int64 {
 		for end := now + length; now < end; now += watchEvery {
@@ -20,7 +20,7 @@ func TestOnlyAQueueThatStandsWhileItIsServedIsCutShort(t *testing.T) {
 			for range calls {
 				a.admit(&busy)
 			}
-			var c census
+			c := census{shed: shed}
 			c.add(&busy)
 			a.review(now, c)
 			if a.admit(&other) == 0 && busy.calls.Load() < a.bound.Load() {
@@ -40,6 +40,13 @@ func TestOnlyAQueueThatStandsWhileItIsServedIsCutShort(t *testing.T) {
 	expect("a burst", offer(9000, standingAfter/2), 4000)
 	expect("a standing queue", offer(9000, standingAfter), 500)
 	expect("one that goes on", offer(3000, 10*standingAfter), 500)
+	expect("calm", offer(100, 2*calmAfter), 100)
+	expect("the backlog of a slow spell", offer(3000, 5*time.Second), 3000)
+	expect("one that never drains", offer(3000, 2*time.Second), 500)
+	expect("calm", offer(100, 2*calmAfter), 100)
+	shed = true
+	expect("a queue that a voter's refusals cause", offer(3000, standingAfter+2*watchEvery), 500)
+	shed = false
 	expect("calm", offer(100, 2*calmAfter), 100)
 	expect("another burst", offer(3000, standingAfter/2), 3000)
 	busy.stalled.Store(true)

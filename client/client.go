@@ -67,9 +67,9 @@ type Options struct {
 	// MaxCalls bounds the calls in progress. Beyond it a call fails at once with
 	// ErrOverloaded. No group may have more calls than are still free, so one group
 	// gets at most half, and groups that are down leave room for the rest. The whole
-	// bound is for outages and bursts: if more than an eighth of it stays in use for
-	// half a second while calls are being served, that eighth becomes the bound until
-	// the overload ends. The default is 65,536.
+	// bound is for outages and bursts: if more than an eighth of it stays in use while
+	// calls are being served, for six seconds, or for half a second if some are being
+	// refused, that eighth becomes the bound until the overload ends. The default is 65,536.
 	MaxCalls int
 	// AttemptTimeout is how long a connection to a voter that still leads may be
 	// silent before its calls are repeated on a fresh one. It doubles while that

@@ -78,6 +78,7 @@ func (c *Client) watchRound() bool {
 				down++
 			}
 			census.add(&g.share)
+			census.shed = census.shed || g.shedsLately(clock())
 		} else if g.share.stalled.Load() {
 			g.share.stalled.Store(false)
 		}
