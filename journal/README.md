@@ -115,6 +115,7 @@ and for [each series of runs](runs).
 - [crowds](crowds.md): Crowds: handshakes go to callers who will still be there
 - [fairness](fairness.md): Fairness: weigh a command before reading it, and wait rather than refuse
 - [floods](floods.md): Floods: limiting handshakes that never authenticate
+- [one-rule-for-admission](one-rule-for-admission.md): The budget follows the time that an answer takes with no queue
 - [overload](overload.md): Overload: the queue was in the sockets
 - [past-capacity](past-capacity.md): What a store does past its capacity
 - [storms](storms.md): Storms: one budget for the voter, and the excess stays in the clients
