@@ -21,7 +21,7 @@ var largeMutants = []mutant{
 		{"store/storage/rescan.go", "uint64(i.Modified), ", ""},
 	}},
 	{"large: a load resumed on another log", "store/storage.TestALoadIsNotResumedOnAnotherLog", []edit{
-		{"store/storage/feed.go", " && f.feed.files == f.fed", ""},
+		{"store/storage/feed.go", "!f.Damaged && f.isFed()", "!f.Damaged && f.feed.isOpen()"},
 	}},
 	{"large: no time allowed for a load", "TestOneOrderRecoversALargeGroupThatIsSlowToLoad", []edit{
 		{"tuning/timers/disk.go", "max(d.Scan, d.Load)", "d.Scan"},

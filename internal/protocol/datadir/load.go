@@ -17,7 +17,7 @@ func (d *Dir) ForgetReading() {
 	d.loadsAhead, d.longestScan, d.Timer.Disk.Load = false, 0, 0
 }
 
-// LoadAsItScans has the next scan of a large log do most of the work of Load.
+// LoadAsItScans has the next scan of a large log do the work of Load.
 func (d *Dir) LoadAsItScans() {
 	d.cache.NewSink = func(log *storage.LogInfo) storage.Sink { return replica.NewLoader(d.Disk, log, d.Limits.Retained) }
 	d.loadsAhead = true
@@ -26,7 +26,7 @@ func (d *Dir) LoadAsItScans() {
 // estimateLoad has the others wait for a Load that the scans have not prepared. A member has its replica, and needs none.
 func (d *Dir) estimateLoad(log *storage.LogInfo, scan time.Duration) {
 	d.longestScan, d.Timer.Disk.Load = max(d.longestScan, scan), 0
-	if d.loadsAhead && log != nil && log.Bytes > d.Limits.Large && !log.CanResume() {
+	if d.loadsAhead && log != nil && log.Bytes > d.Limits.Large && !log.IsLoaded() {
 		d.Timer.Disk.Load = d.longestScan
 	}
 }

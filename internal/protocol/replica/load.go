@@ -24,7 +24,7 @@ type loader struct {
 	commit     uint64 // no later entry is applied, whatever a record says
 }
 
-// NewLoader returns a sink with which a scan does most of the work of Load.
+// NewLoader returns a sink with which a scan does the work of Load.
 func NewLoader(disk Reader, log *storage.LogInfo, trailBytes int64) storage.Sink {
 	l := &loader{Replica: &Replica{Applied: log.Base}, trailBytes: trailBytes, commit: math.MaxUint64}
 	l.snapshot = session.NewOverlappingLoader(disk.Overlap)
@@ -71,13 +71,13 @@ func (l *loader) take(record storage.Record) error {
 // Load reads a log, and applies it as far as that log itself knows it to be committed.
 // The replica's Trail has at most trailBytes.
 func Load(disk Reader, log *storage.LogInfo, trailBytes int64) (*Replica, error) {
-	sink, rest := log.Resume()
-	if sink == nil {
-		sink = NewLoader(disk, log, trailBytes)
+	var err error
+	l, isLoaded := log.TakeSink().(*loader)
+	if !isLoaded {
+		l = NewLoader(disk, log, trailBytes).(*loader)
+		l.commit = log.Commit
+		err = disk.ReadInto(log, l)
 	}
-	l := sink.(*loader)
-	l.commit = log.Commit
-	err := disk.ReadInto(rest, l)
 	if err == nil {
 		err = l.take(storage.Record{Commit: log.Commit})
 	}

@@ -103,15 +103,15 @@ func TestALoadOnManyCoresGivesWhatApplyingInTurnGave(t *testing.T) {
 	}
 	found, err := dir.Rescan(&storage.ScanCache{NewSink: func(log *storage.LogInfo) storage.Sink { return NewLoader(dir, log, 0) }})
 	check(err)
-	if !found.Log.CanResume() || found.Log.Bytes < 3<<20 || m.Void != 0 {
-		t.Fatalf("the log has %d bytes, and entry %d is void. Its load can be resumed: %v", found.Log.Bytes, m.Void, found.Log.CanResume())
+	if !found.Log.IsLoaded() || found.Log.Bytes < 3<<20 || m.Void != 0 {
+		t.Fatalf("the log has %d bytes, and entry %d is void. The scan has loaded it: %v", found.Log.Bytes, m.Void, found.Log.IsLoaded())
 	}
 	for _, log := range []*storage.LogInfo{found.Log.WithoutSink(), found.Log} {
-		resumes := log.CanResume()
+		wasLoaded := log.IsLoaded()
 		loaded, err := Load(dir, log, 0)
 		check(err)
 		if !bytes.Equal(stateOf(loaded), stateOf(m.Replica)) {
-			t.Errorf("the state differs. The scan began the load: %v", resumes)
+			t.Errorf("the state differs. The scan had loaded it: %v", wasLoaded)
 		}
 	}
 }

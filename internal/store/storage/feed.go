@@ -1,59 +1,74 @@
 package storage
 
-import "slices"
+import "github.com/zeebo/xxh3"
 
-// A feed gives a Sink the finished files of one log, as a scan verifies them.
+// A feed gives a Sink one snapshot and the records after it, as scans verify them. A later scan, or one of another log
+// with that snapshot, passes over the records that have been given. If it has met exactly those, it gives any that follow.
 type feed struct {
 	to     *pipeline // nil once the sink has failed or been taken. Whoever reads the log later meets the same error
-	files  int       // how many it has begun to give
+	given  recordsID
 	replay replay
+}
+
+// A recordsID is a hash of the records that follow a snapshot, up to some point.
+type recordsID xxh3.Uint128
+
+func (id recordsID) then(body []byte) recordsID {
+	return recordsID(xxh3.Hash128Seed(body, id.Hi^id.Lo))
 }
 
 func newFeed(to *pipeline, base EntryID) *feed {
 	return &feed{to: to, replay: replay{base: base.Index, last: base}}
 }
 
-func (f *feed) addChunk(chunk []byte) {
-	if f.to != nil && f.to.addChunk(chunk) != nil {
-		f.drain()
+// feedChunk is for the scan that has made the feed.
+func (f *LogInfo) feedChunk(chunk []byte) error {
+	if f.feed.isOpen() && f.feed.to.addChunk(chunk) != nil {
+		f.feed.drain()
+	}
+	return nil
+}
+
+// feedRecord is told of each of the log's records in turn.
+func (f *LogInfo) feedRecord(r *record, body []byte) {
+	if !f.feed.isOpen() {
+		return
+	}
+	isNext := f.isFed()
+	f.records = f.records.then(body)
+	if isNext {
+		f.feed.given = f.records
+		if f.feed.to.addRecord(f.feed.replay.keep(r)) != nil {
+			f.feed.drain()
+		}
 	}
 }
 
-func (f *feed) addRecord(r *record) {
-	if f.to != nil && f.to.addRecord(f.replay.keep(r)) != nil {
-		f.drain()
-	}
-}
+func (f *feed) isOpen() bool { return f != nil && f.to != nil }
 
 // drain waits until the sink has taken all that it was given.
 func (f *feed) drain() {
-	if f.to != nil && f.to.drain() != nil {
+	if f.isOpen() && f.to.drain() != nil {
 		f.to = nil
 	}
 }
 
-// isFed reports whether all that the sink has been given is a prefix of this log.
-func (f *LogInfo) isFed() bool { return f.feed != nil && f.feed.to != nil && f.feed.files == f.fed }
+// isFed reports whether the sink has been given this log, and nothing else.
+func (f *LogInfo) isFed() bool { return f.feed.isOpen() && f.feed.given == f.records }
 
-// CanResume reports whether Resume would return a sink.
-func (f *LogInfo) CanResume() bool { return !f.Damaged && f.isFed() }
+// IsLoaded reports whether TakeSink would return one.
+func (f *LogInfo) IsLoaded() bool { return !f.Damaged && f.isFed() }
 
-// WithoutSink returns the same log, to be read from its start.
+// WithoutSink returns the same log, to be read afresh.
 func (f LogInfo) WithoutSink() *LogInfo {
 	f.feed = nil
 	return &f
 }
 
-// Resume takes the sink that a scan has given the start of this log, and returns the rest, for [Dir.ReadInto].
-// If there is none, it returns nil and the whole log.
-func (f *LogInfo) Resume() (Sink, *LogInfo) {
-	if !f.CanResume() {
-		return nil, f
+// TakeSink returns the sink that scans have given all of this log, or nil if there is none.
+func (f *LogInfo) TakeSink() (sink Sink) {
+	if f.IsLoaded() {
+		sink, f.feed.to = f.feed.to.sink, nil
 	}
-	sink, rest := f.feed.to.sink, *f
-	f.feed.to = nil
-	rest.resumeAt = &f.feed.replay.last
-	next := f.files[len(f.replySegments)+1].name.number + uint64(f.fed-1) // the snapshot was fed first
-	rest.spans = slices.DeleteFunc(slices.Clone(f.spans), func(s span) bool { return s.segment < next })
-	return sink, &rest
+	return sink
 }

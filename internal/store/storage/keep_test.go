@@ -255,11 +255,10 @@ func TestARescanFindsWhatAFreshScanDoes(t *testing.T) {
 				t.Fatalf("seed %d: found %q and\n%v\nwant\n%v", seed, c.Damage, got, w.saved)
 			}
 		}
-		if fed, rest := c.Log.Resume(); fed != nil {
+		if got, isLoaded := c.Log.TakeSink().(*sink); isLoaded {
 			resumed++
-			err := w.dir.ReadInto(rest, fed)
-			if got := fed.(*sink); err != nil || !slices.Equal(got.chunks, stateAt(w.saved.base)) || describe(got.entries) != describe(w.saved.entries) {
-				t.Fatalf("seed %d: error %v; the sink has %q and\n%v\nwant\n%v", seed, err, got.chunks, got.model, w.saved)
+			if !slices.Equal(got.chunks, stateAt(w.saved.base)) || describe(got.entries) != describe(w.saved.entries) {
+				t.Fatalf("seed %d: the sink has %q and\n%v\nwant\n%v", seed, got.chunks, got.model, w.saved)
 			}
 		}
 		check(t, w.run(w.begin, func() error { return w.keepFound(c.Log) }, w.prune))
@@ -299,8 +298,51 @@ func TestALoadIsNotResumedOnAnotherLog(t *testing.T) {
 	must(owner.dir.Rescan(cache))
 	heir.saved.term = owner.saved.term
 	check(t, heir.keepFound(found))
-	if fed, _ := must(owner.dir.Rescan(cache)).Log.Resume(); fed != nil {
+	if must(owner.dir.Rescan(cache)).Log.TakeSink() != nil {
 		t.Error("[stale-scan] the sink has entries that the best log lacks")
+	}
+}
+
+// A small group's whole log may be in its open segment. Its roll call should not have to wait while that is loaded.
+func TestScansLoadTheOpenSegmentAsItGrows(t *testing.T) {
+	w := newWriter(open(memfs.New(), "data", 1), 1)
+	w.dir.SegmentBytes = 1 << 20
+	check(t, w.run(w.begin, w.reset))
+	cache := &storage.ScanCache{NewSink: newSink}
+	var logs []*storage.LogInfo
+	for range 3 {
+		check(t, w.run(w.append, w.append))
+		logs = append(logs, must(w.dir.Rescan(cache)).Log)
+	}
+	if logs[1].IsLoaded() {
+		t.Error("[stale-scan] the sink is offered for a log that it has gone beyond")
+	}
+	if got, ok := logs[2].TakeSink().(*sink); !ok || describe(got.entries) != describe(w.saved.entries) {
+		t.Errorf("the sink is %v, and the log\n%v", got, w.saved)
+	}
+}
+
+// A copy has the salts of its original, so each may have another sound record at the same place.
+func TestALoadIsGivenUpIfTheOpenSegmentHasOtherRecords(t *testing.T) {
+	disk := memfs.New()
+	w := populate(t, open(disk, "data", 1))
+	w.dir.SegmentBytes = 1 << 20
+	check(t, w.own.Append(storage.Record{Term: 1000}))
+	check(t, w.own.Append(storage.Record{Term: 2000}))
+	cache := &storage.ScanCache{NewSink: newSink}
+	if !must(w.dir.Rescan(cache)).Log.IsLoaded() {
+		t.Fatal("it was not loaded")
+	}
+	for _, file := range disk.Files("data") {
+		if strings.HasSuffix(file, ".open") {
+			sound := must(disk.ReadFile(file))
+			bodies := storage.Bodies(sound)
+			bodies[len(bodies)-2][0] ^= 1 // its term
+			check(t, disk.WriteFile(file, storage.Reframe(sound, bodies)))
+		}
+	}
+	if c := must(w.dir.Rescan(cache)); len(c.Damage) > 0 || c.Log.IsLoaded() {
+		t.Errorf("[stale-scan] damage %q; the sink is offered: %v", c.Damage, c.Log.IsLoaded())
 	}
 }
 
@@ -414,8 +456,8 @@ func TestASinkIsNotGivenWhatItHasRefused(t *testing.T) {
 			c.Sink = newSink(f)
 			return c
 		}})).Log
-		if accepts := c.ofChunks == nil && c.ofRecords == nil; log.CanResume() != accepts || (len(c.Sink.(*sink).entries) > 0) != accepts {
-			t.Errorf("a sink that answers %v and %v has %d entries, and can be resumed: %v", c.ofChunks, c.ofRecords, len(c.Sink.(*sink).entries), log.CanResume())
+		if accepts := c.ofChunks == nil && c.ofRecords == nil; log.IsLoaded() != accepts || (len(c.Sink.(*sink).entries) > 0) != accepts {
+			t.Errorf("a sink that answers %v and %v has %d entries, and can be resumed: %v", c.ofChunks, c.ofRecords, len(c.Sink.(*sink).entries), log.IsLoaded())
 		}
 	}
 }

@@ -37,9 +37,7 @@ func (d *Dir) read(f *LogInfo, chunk func([]byte) error, record func(Record) err
 	}
 
 	replay := replay{base: f.Base.Index, last: f.Base, emit: record}
-	if f.resumeAt != nil {
-		replay.last = *f.resumeAt
-	} else if _, err := readSnapshotHead(files.snapshot); err != nil {
+	if _, err := readSnapshotHead(files.snapshot); err != nil {
 		return err
 	} else if err := readState(files.replySegments, files.snapshot, chunk); err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 type ScanCache struct {
 	// Above is the size in bytes up to which a log is read afresh each time.
 	Above int64
-	// NewSink, if set, is called for the first larger log that is read. See [LogInfo.Resume].
+	// NewSink, if set, is called for the first larger log that is read. See [LogInfo.TakeSink].
 	NewSink func(*LogInfo) Sink
 
 	// What the latest scan has not met is forgotten.
@@ -46,9 +46,7 @@ func (d *Dir) Rescan(c *ScanCache) (Contents, error) {
 	}
 	c.met, c.before, c.start = nil, c.met, d.Start
 	found, err := d.scanUntilStable(true, c)
-	if c.feed != nil {
-		c.feed.drain()
-	}
+	c.feed.drain()
 	return found, err
 }
 
@@ -63,15 +61,12 @@ func (s *logScan) once(id prefixID, read func() error) error {
 		p = c.before[id]
 	}
 	if p == nil {
-		s.beginFeeding()
-		err := read()
-		fed := s.feed != nil
-		s.feed = nil
-		if err != nil || s.damage != nil {
-			return err
+		if c.NewSink != nil && len(f.files) == 0 {
+			c.feed, c.NewSink = newFeed(newPipeline(c.NewSink(f), c.start), f.Base), nil
+			f.feed = c.feed
 		}
-		if fed {
-			f.fed++
+		if err := read(); err != nil || s.damage != nil {
+			return err
 		}
 		p = &prefix{f.clone(), s.term, s.reached}
 	} else {
@@ -90,21 +85,6 @@ func (f *LogInfo) clone() LogInfo {
 	c := *f
 	c.Changes, c.spans, c.files = slices.Clone(f.Changes), slices.Clone(f.spans), slices.Clip(f.files)
 	return c
-}
-
-// beginFeeding sets s.feed if the file that is about to be read is the next one that the sink needs.
-func (s *logScan) beginFeeding() {
-	c, f := s.cache, s.found
-	if c.NewSink != nil && len(f.files) == 0 {
-		f.feed, c.NewSink = newFeed(newPipeline(c.NewSink(f), c.start), f.Base), nil
-		c.feed = f.feed
-	}
-	if f.isFed() {
-		s.feed = f.feed
-		s.feed.files++
-	} else {
-		f.feed = nil
-	}
 }
 
 // DropSink lets go of any sink, and makes no other.
