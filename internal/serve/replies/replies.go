@@ -4,9 +4,11 @@ package replies
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"iter"
 	"math"
+	"math/bits"
 )
 
 // ErrMalformed means that some bytes are not a reply that a voter could have sent.
@@ -67,15 +69,41 @@ func Elements(reply []byte) iter.Seq[[]byte] {
 // Header reads an element's first line: its type, and the number if that type has one.
 // The length is 0 if the line is not all there, and -1 if it makes no sense.
 func Header(buf []byte) (kind byte, n int64, length int) {
-	if len(buf) >= 5 && (buf[0] == '$' || buf[0] == '*') { // most numbers have one digit or two
-		switch first, second := buf[1]-'0', buf[2]-'0'; {
-		case first > 9:
-		case string(buf[2:4]) == "\r\n":
-			return buf[0], int64(first), 4
-		case second <= 9 && string(buf[3:5]) == "\r\n":
-			return buf[0], int64(10*first + second), 5
-		}
+	var line *shortLine
+	if len(buf) >= len(line) {
+		line = (*shortLine)(buf)
+	} else {
+		line = new(shortLine)
+		copy(line[:], buf)
 	}
+	kind = line[0]
+	if kind != '$' && kind != ':' && kind != '*' {
+		return anyHeader(buf)
+	}
+	switch first, second := line[1]-'0', line[2]-'0'; { // most numbers have one digit or two
+	case first > 9:
+		return anyHeader(buf)
+	case string(line[2:4]) == "\r\n":
+		return kind, int64(first), 4
+	case second <= 9 && string(line[3:5]) == "\r\n":
+		return kind, int64(10*first + second), 5
+	}
+	n, digits := leadingDigits(line[1:])
+	if digits == 8 {
+		rest, more := leadingDigits(line[9:])
+		n, digits = n*powersOfTen[more]+rest, digits+more
+	}
+	if string(line[digits+1:digits+3]) != "\r\n" {
+		return anyHeader(buf)
+	}
+	return kind, n, digits + 3
+}
+
+// A shortLine has room for a header whose number is too short to overflow.
+type shortLine [1 + 16 + len("\r\n")]byte
+
+// anyHeader is Header for the other types, for numbers that are negative or long, and for lines that are cut short or wrong.
+func anyHeader(buf []byte) (kind byte, n int64, length int) {
 	if len(buf) == 0 {
 		return 0, 0, 0
 	}
@@ -90,17 +118,6 @@ func Header(buf []byte) (kind byte, n int64, length int) {
 	case ':', '$', '*', '=', '%', '~':
 	default:
 		return 0, 0, -1
-	}
-	// Most numbers are too short to overflow.
-	for i := 1; i < min(len(buf)-1, 18); i++ {
-		digit := buf[i] - '0'
-		if digit > 9 {
-			if buf[i] == '\r' && buf[i+1] == '\n' {
-				return kind, n, i + 2
-			}
-			break
-		}
-		n = 10*n + int64(digit)
 	}
 	i, sign, greatest := 1, int64(1), uint64(math.MaxInt64)
 	if len(buf) > 1 && buf[1] == '-' {
@@ -121,4 +138,15 @@ func Header(buf []byte) (kind byte, n int64, length int) {
 		return 0, 0, -1
 	}
 	return kind, sign * int64(size), i + 2
+}
+
+var powersOfTen = [...]int64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8}
+
+// leadingDigits returns the number with which eight bytes begin, and how many of them it takes.
+func leadingDigits(text []byte) (n int64, digits int) {
+	const ones = 0x0101010101010101
+	x := binary.LittleEndian.Uint64(text) ^ '0'*ones
+	digits = bits.TrailingZeros64((x+(0x80-10)*ones|x)&(0x80*ones)) / 8
+	x = (x << uint(64-8*digits) * (10<<8 + 1) >> 8) & 0x00ff00ff00ff00ff // pairs of digits, and then fours
+	return int64((x * (100<<16 + 1) >> 16) & 0x0000ffff0000ffff * (10000<<32 + 1) >> 32), digits
 }
