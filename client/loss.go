@@ -101,10 +101,7 @@ func (l *losses) report(ctx context.Context, err error) error {
 	return err
 }
 
-type (
-	stepKey   struct{}
-	lossesKey struct{} // see [Raw.UntilLoss]
-)
+type stepKey struct{}
 
 // asSteps returns a context for calls whose errors may never reach the application.
 // They fail with a loss, and leave it unreported. The context must not reach the application either.

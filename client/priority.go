@@ -17,10 +17,8 @@ const (
 	PriorityEmergency = priority.Emergency
 )
 
-type priorityKey struct{}
-
 // WithPriority returns a context whose calls have a priority. If that is more
 // than the client's user may claim, voters give them the highest that it may.
 func WithPriority(ctx context.Context, p Priority) context.Context {
-	return context.WithValue(ctx, priorityKey{}, min(p, PriorityEmergency))
+	return withTerms(ctx, func(t *terms) { t.claimed = min(p, PriorityEmergency) })
 }

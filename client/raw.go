@@ -91,13 +91,13 @@ func (r Raw) Losses() uint64 { return r.client.losses.found.Load() }
 // UntilLoss returns a context whose calls fail with [ErrLost], and are sent no more, once [Raw.Losses] has passed a count.
 // It is for calls that rest on something which was read at that count.
 func (r Raw) UntilLoss(ctx context.Context, count uint64) context.Context {
-	return context.WithValue(ctx, lossesKey{}, &count)
+	return withTerms(ctx, func(t *terms) { t.losses = &count })
 }
 
 // WithdrawnBy returns a context whose calls fail with [ErrUnavailable] once a channel is closed, unless a voter may have
 // received them. Those go on, so unlike the end of a context, this never leaves a write's outcome unknown.
 func (r Raw) WithdrawnBy(ctx context.Context, signal <-chan struct{}) context.Context {
-	return context.WithValue(ctx, withdrawnKey{}, signal)
+	return withTerms(ctx, func(t *terms) { t.withdrawn = signal })
 }
 
 // IDWindow returns for how long the fleet lets a write's [ID] be repeated, as the last voter to be dialled had it.

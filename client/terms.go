@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"slices"
 	"strconv"
 	"time"
 
@@ -21,7 +22,18 @@ type terms struct {
 	withdrawn <-chan struct{}
 }
 
-type withdrawnKey struct{}
+// The terms that a context gives its calls have one key, since each key costs every call a search of the context.
+type termsKey struct{}
+
+// String is what a context shows of them when it is printed.
+func (t terms) String() string { return t.claimed.String() }
+
+// withTerms returns a context that gives those of its parent, but for a change.
+func withTerms(ctx context.Context, change func(*terms)) context.Context {
+	t, _ := ctx.Value(termsKey{}).(terms)
+	change(&t)
+	return context.WithValue(ctx, termsKey{}, t)
+}
 
 func (t *terms) isWithdrawn() bool {
 	select {
@@ -35,33 +47,34 @@ func (t *terms) isWithdrawn() bool {
 // beginnings are those of the commands that have PriorityNew unless they claim another.
 var beginnings = [...][]byte{appendBulk(nil, "SESSION.CREATE"), appendBulk(nil, "ALIAS.RESERVE"), appendBulk(nil, "LOOKUP.RESERVE"), appendBulk(nil, "POOL.TAKE")}
 
+func (c *call) isBeginning() bool {
+	return slices.ContainsFunc(beginnings[:], func(beginning []byte) bool { return bytes.HasPrefix(c.body, beginning) })
+}
+
 // readingAt returns what clock will show at a deadline, or zero unless that is before a limit.
 // A deadline that is only a time of day goes by the wall clock as it is now, which may have been set since the epoch.
 func readingAt(deadline time.Time, limit time.Duration, now func() time.Time) time.Duration {
-	from := epoch
+	from, passed := epoch, time.Duration(0)
 	if deadline == deadline.Round(0) { // it has no monotonic reading
 		from = now()
+		passed = from.Sub(epoch)
 	}
-	if passed, left := from.Sub(epoch), deadline.Sub(from); left < limit-passed {
+	if left := deadline.Sub(from); left < limit-passed {
 		return passed + left
 	}
 	return 0
 }
 
 func (c *Client) termsOf(ctx context.Context, call *call) (t terms) {
+	t, _ = ctx.Value(termsKey{}).(terms)
 	if ends, has := ctx.Deadline(); has {
 		t.until = readingAt(ends, call.expires, time.Now)
 	}
-	t.claimed, _ = ctx.Value(priorityKey{}).(Priority)
-	t.losses, _ = ctx.Value(lossesKey{}).(*uint64)
-	t.withdrawn, _ = ctx.Value(withdrawnKey{}).(<-chan struct{})
 	t.class = t.claimed
 	if t.claimed == priority.Auto {
 		t.class = PriorityExisting
-		for _, beginning := range beginnings {
-			if call.effect != harmless && bytes.HasPrefix(call.body, beginning) {
-				t.class = PriorityNew
-			}
+		if call.effect != harmless && call.isBeginning() {
+			t.class = PriorityNew
 		}
 	} else if highest := c.admission.highest.Load(); highest != nil && t.claimed > *highest {
 		c.admission.overclaimed.Do(func() {
