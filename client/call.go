@@ -76,6 +76,7 @@ type call struct {
 	abandonedIn *group
 
 	write *write // is kept for the next asWrite
+	task  *task  // is kept for the next taskOf
 }
 
 // newCall begins a command. The first argument after its name routes it.

@@ -70,13 +70,19 @@ func (s *Store[T]) Pipeline() *Pipeline[T] {
 
 // Get begins a call like [Store.Get].
 func (p *Pipeline[T]) Get(ctx context.Context, tag uint64, key string) {
-	p.newTask(ctx, tag).begin(harmless, newCall([]any{"SESSION.DESCRIBE", key}), p.ReuseReplies)
+	call := newCall([]any{"SESSION.DESCRIBE", key})
+	p.start(ctx, tag, taskOf(call)).begin(harmless, call, p.ReuseReplies)
 }
 
 // Lookup begins a call like [Store.Lookup].
 func (p *Pipeline[T]) Lookup(ctx context.Context, tag uint64, alias string) {
-	k := p.newTask(ctx, tag)
-	k.lookup = &aliasRead{method: p.method(ctx), alias: alias, reusesReply: p.ReuseReplies}
+	both := new(struct {
+		task task
+		read aliasRead
+	})
+	k := p.start(ctx, tag, &both.task)
+	k.lookup = &both.read
+	k.lookup.method, k.lookup.alias, k.lookup.reusesReply = p.method(ctx), alias, p.ReuseReplies
 	k.lookup.begin(k, &p.turn)
 }
 
@@ -124,7 +130,7 @@ func (p *Pipeline[T]) Delete(ctx context.Context, tag uint64, key string, fence 
 func (p *Pipeline[T]) writeValue(ctx context.Context, tag uint64, args []any, key string, value T, options []Option) {
 	encoded, err := p.store.encode(key, value)
 	if err != nil {
-		k := p.newTask(ctx, tag)
+		k := p.start(ctx, tag, new(task))
 		k.err = err
 		k.landed(&k.flight, nil)
 		return
@@ -133,7 +139,7 @@ func (p *Pipeline[T]) writeValue(ctx context.Context, tag uint64, args []any, ke
 }
 
 func (p *Pipeline[T]) write(ctx context.Context, tag uint64, call *call, key string, options []Option) {
-	k, w := p.newTask(ctx, tag), call.asWrite(p.store.owner, key, options)
+	k, w := p.start(ctx, tag, taskOf(call)), call.asWrite(p.store.owner, key, options)
 	k.writes = true
 	if len(w.aliases) == 0 {
 		call.add("ID", idOr(w.id))

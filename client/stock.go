@@ -6,10 +6,9 @@ import (
 	"example.com/muster/internal/store/cacheline"
 )
 
-// A stock has idle calls and tasks. As a rule each processor has one, so what has just ended there is used next. Unlike
+// A stock has idle calls. As a rule each processor has one, so what has just ended there is used next. Unlike
 // those of a sync.Pool, the next of each kind is known and can be prefetched. See journal/client-misses.md.
 type stock struct {
-	tasks       []*task
 	short, long []*call // by the room for their commands
 }
 
@@ -38,10 +37,10 @@ func takeCall(length int) *call {
 		return idleCalls.Get().(*call)
 	}
 	s := stocks.Get().(*stock)
-	defer stocks.Put(s)
 	idle := s.calls(length)
 	last := len(*idle) - 1
 	if last < 0 {
+		stocks.Put(s)
 		return idleCalls.Get().(*call)
 	}
 	c := (*idle)[last]
@@ -52,8 +51,12 @@ func takeCall(length int) *call {
 		if length > 0 {
 			cacheline.Prefetch(next.write)
 		}
+		if next.task != nil {
+			cacheline.Prefetch(next.task)
+		}
 		(*idle)[last-2].prefetch()
 	}
+	stocks.Put(s)
 	return c
 }
 
@@ -61,39 +64,30 @@ func (c *call) recycle() {
 	if c.abandonedIn != nil || cap(c.body) > maxIdleCommand {
 		return
 	}
-	body, done, replyBuffer, write := c.body[:0], c.done, c.replyBuffer, c.write
+	body, done, replyBuffer, write, task := c.body[:0], c.done, c.replyBuffer, c.write, c.task
 	*c = call{}
-	c.body, c.done, c.replyBuffer, c.write = body, done, replyBuffer, write
+	c.body, c.done, c.replyBuffer, c.write, c.task = body, done, replyBuffer, write, task
 	s := stocks.Get().(*stock)
-	defer stocks.Put(s)
 	if idle := s.calls(cap(body)); len(*idle) < mostInStock && cap(body)+cap(replyBuffer) <= largestInStock {
 		*idle = append(*idle, c)
 	} else {
 		idleCalls.Put(c)
 	}
+	stocks.Put(s)
 }
 
-func takeTask() *task {
-	s := stocks.Get().(*stock)
-	defer stocks.Put(s)
-	last := len(s.tasks) - 1
-	if last < 0 {
-		return new(task)
+// taskOf returns an empty task, which is recycled with the call.
+func taskOf(c *call) *task {
+	if c.task == nil {
+		c.task = new(task)
 	}
-	k := s.tasks[last]
-	s.tasks[last], s.tasks = nil, s.tasks[:last]
-	if last > 0 {
-		cacheline.Prefetch(s.tasks[last-1])
-	}
-	return k
+	return c.task
 }
 
 func (k *task) recycle() {
-	k.course.recycle()
+	c := k.call
 	*k = task{}
-	s := stocks.Get().(*stock)
-	defer stocks.Put(s)
-	if len(s.tasks) < 2*mostInStock {
-		s.tasks = append(s.tasks, k)
+	if c != nil {
+		c.recycle()
 	}
 }

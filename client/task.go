@@ -16,12 +16,12 @@ type task struct {
 	ended    time.Time
 }
 
-func (p *pipe) newTask(ctx context.Context, tag uint64) *task {
+// start takes an empty task.
+func (p *pipe) start(ctx context.Context, tag uint64, k *task) *task {
 	if !p.warm {
 		p.warm = true
 		p.client.prefetch()
 	}
-	k := takeTask()
 	p.pending++
 	k.pipeline, k.client, k.then, k.watcher = p, p.client, k, &p.watcher
 	k.ctx, k.tag, k.pipelined, k.tell = ctx, tag, true, tellNobody
