@@ -124,14 +124,9 @@ func (c *call) prefetch() {
 func (c *call) prefetchBody(bytes int) { cacheline.PrefetchAll(c.body[:min(bytes, cap(c.body))]) }
 
 // keep copies a reply out of the socket's buffer.
-func (c *call) keep(reply []byte, reader *coalesce.Attendant) []byte {
+func (c *call) keep(reply []byte) []byte {
 	if !c.reusesReply || len(reply) > maxIdleCommand {
 		return bytes.Clone(reply)
-	}
-	// A pipeline that reads its own replies is about to take them, so all go into one buffer, which stays in the cache.
-	if reader != nil && reader == c.attendant && len(reply) <= cap(reader.Scratch)-len(reader.Scratch) {
-		reader.Scratch = append(reader.Scratch, reply...)
-		return reader.Scratch[len(reader.Scratch)-len(reply):]
 	}
 	c.replyBuffer = append(c.replyBuffer[:0], reply...)
 	return c.replyBuffer
@@ -175,12 +170,10 @@ func (c *call) take(a *arrival, t *turn) {
 	var reply []byte
 	switch {
 	case a.err != nil, c.abandonedIn != nil: // whose caller may still look at its buffers
-	case lands && c.readAtOnce:
+	case lands && (c.readAtOnce || c.reusesReply && t.inScratch && t.reader == c.attendant):
 		reply = a.reply
-	case lands:
-		reply = c.keep(a.reply, t.reader)
 	default:
-		reply = c.keep(a.reply, nil)
+		reply = c.keep(a.reply)
 	}
 	if lands {
 		c.reply, c.err = reply, a.err

@@ -244,14 +244,16 @@ type arrival struct {
 func (c *conn) takeReplies(by *coalesce.Attendant) (err error) {
 	t := &c.turn
 	defer t.unsent.send(0)
+	var lent loan
 	if c.gathers.Load() { // so the read does not wait
-		defer c.socket.giveBack(c.socket.borrow())
+		lent = c.socket.borrow(by)
 	}
+	defer c.socket.giveBack(lent)
 	err = c.socket.fill()
 	if err != nil {
 		return err
 	}
-	t.reader, t.readAt = by, time.Now()
+	t.reader, t.readAt, t.inScratch = by, time.Now(), lent.by != nil
 	for err == nil {
 		var reply []byte
 		reply, err = c.socket.next()

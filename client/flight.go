@@ -33,6 +33,8 @@ type turn struct {
 	// reader is set if the replies are read by a pipeline's own goroutine, and readAt if they are read at all.
 	reader *coalesce.Attendant
 	readAt time.Time
+	// inScratch is set if the replies are in the reader's Scratch, and so last until it has taken its outcomes.
+	inScratch bool
 }
 
 // launch makes the first attempt at a call. The flight may have landed by the time it returns.

@@ -180,26 +180,46 @@ type inputRoom [64 << 10]byte
 
 var idleInputs = sync.Pool{New: func() any { return new(inputRoom) }}
 
-// borrow moves the input to such a room, unless it is much of a large reply. Replies from there are valid until giveBack.
-func (s *socket) borrow() (room *inputRoom, own []byte) {
-	rest := s.in[s.taken:]
-	if len(rest) > len(room)/2 {
-		return nil, nil
-	}
-	room, own = idleInputs.Get().(*inputRoom), s.in
-	s.in, s.taken = append(room[:0], rest...), 0
-	return room, own
+// A loan is where a socket's input has been moved to, if anywhere: a shared room, or the free end of an attendant's Scratch.
+type loan struct {
+	room *inputRoom
+	by   *coalesce.Attendant
+	own  []byte
 }
 
-func (s *socket) giveBack(room *inputRoom, own []byte) {
-	if room == nil {
+// leastScratch is room for a whole record of TLS.
+const leastScratch = 16 << 10
+
+// borrow moves the input, unless it is much of a large reply. The attendant may be nil. Replies in a shared room are valid until giveBack.
+func (s *socket) borrow(by *coalesce.Attendant) (l loan) {
+	var to []byte
+	switch rest := len(s.in) - s.taken; {
+	case rest > len(l.room)/2:
+		return loan{}
+	case by != nil && cap(by.Scratch)-len(by.Scratch) >= rest+leastScratch:
+		l.by, to = by, by.Scratch[len(by.Scratch):]
+	default:
+		l.room = idleInputs.Get().(*inputRoom)
+		to = l.room[:0]
+	}
+	l.own, s.in, s.taken = s.in, append(to, s.in[s.taken:]...), 0
+	return l
+}
+
+func (s *socket) giveBack(l loan) {
+	if l.room == nil && l.by == nil {
 		return
 	}
-	if cap(own) > maxRead {
-		own = make([]byte, 0, minRead)
+	if l.by != nil {
+		l.by.Scratch = l.by.Scratch[:len(l.by.Scratch)+s.taken]
 	}
-	s.in, s.taken = append(own[:0], s.in[s.taken:]...), 0
-	idleInputs.Put(room)
+	if cap(l.own) > maxRead {
+		l.own = make([]byte, 0, minRead)
+	}
+	s.in, s.taken = append(l.own[:0], s.in[s.taken:]...), 0
+	if l.room != nil {
+		idleInputs.Put(l.room)
+	}
 }
 
 // fill waits for more input.
