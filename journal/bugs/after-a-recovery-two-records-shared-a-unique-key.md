@@ -11,6 +11,9 @@ Refusing whenever it has any user would have kept the function from ever storing
 
 **Cost.** The first PUT of such a schema needs every group.
 
-**What remains.** A survivor's unique value can change while its schema is being stored again, and then has no alias until its next write. Nor has a record from which the repair of aliases has taken one.
+**A survivor's unique value could still change** between that listing and the schema's write, and then had no alias. Each side now stores an intent first, as a first use does. The schema uses up the survivors' intents before it lists them, and a survivor gets 503 while the schema has one.
+To refuse new values while the schema is missing was not chosen, since nothing then says which tags are unique. The cost is three more calls for each such write, and a second listing for a new schema.
 
-**Test.** `udsf.TestASchemaThatIsStoredAgainFindsItsUniqueValuesHeld`.
+**What remains.** A record from which the repair of aliases has taken one has none until its next write.
+
+**Tests.** `udsf.TestASchemaThatIsStoredAgainFindsItsUniqueValuesHeld` and `udsf.TestASurvivorRacesItsNewSchema`.

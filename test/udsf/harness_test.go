@@ -99,7 +99,9 @@ func calm(t *testing.T, flags ...string) *gateway {
 	return newGateway(t, calmFleet(), flags...)
 }
 
-func storageOf(t testing.TB) string { return fmt.Sprintf("lab/%.48s", t.Name()) }
+func storageOf(t testing.TB) string {
+	return fmt.Sprintf("lab/%.48s", strings.ReplaceAll(t.Name(), "/", "."))
+}
 
 // freeConsumersAfter removes those of the test's storage once its gateways have ended, since the calm fleet has room for only 64.
 func freeConsumersAfter(t *testing.T) {

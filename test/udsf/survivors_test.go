@@ -4,8 +4,10 @@ package udsf
 
 import (
 	"fmt"
+	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/muster/client"
@@ -35,6 +37,31 @@ func TestASchemaThatIsStoredAgainFindsItsUniqueValuesHeld(t *testing.T) {
 	says(t, g.must(403, "PUT meta-schemas/ue", schema), "SCHEMA_IN_USE")
 	g.must(204, "DELETE records/1", nothing)
 	g.must(201, "PUT meta-schemas/ue", schema)
+}
+
+// A record's unique value changes while its lost schema is being stored again.
+func TestASurvivorRacesItsNewSchema(t *testing.T) {
+	schema := document(`{"schemaId":"ue","metaTags":[{"tagName":"ip","keyType":"UNIQUE_KEY"}]}`)
+	withIP := func(ip string) message { return mixed(`{"schemaId":"ue","tags":{"ip":["` + ip + `"]}}`) }
+	for _, heldUp := range []string{"records/1", "meta-schemas/ue"} {
+		t.Run(path.Dir(heldUp), func(t *testing.T) {
+			g, sessions := calmStage(t), behind(t)
+			g.must(201, "PUT meta-schemas/ue", schema)
+			g.must(201, "PUT records/1", withIP("a"))
+			_, err := sessions.Remove(t.Context(), g.key("meta-schemas/ue"))
+			must(t, err)
+			first := func() { _, _ = g.try(t.Context(), "PUT records/1", withIP("b")) }
+			second := func() { g.must(201, "PUT meta-schemas/ue", schema) }
+			if heldUp != "records/1" {
+				first, second = second, first
+			}
+			g.before("SESSION.PUT", heldUp, second)
+			first()
+			if strings.Contains(g.get("records/1/meta").body, `"b"`) {
+				g.must(409, "PUT records/2", withIP("b"))
+			}
+		})
+	}
 }
 
 // The test takes the alias as the repair does.

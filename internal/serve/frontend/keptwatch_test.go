@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -38,4 +39,17 @@ func TestAClientThatMayBePhpredisIsNotRedirectedAwayFromItsWatch(t *testing.T) {
 			t.Errorf("after %s, a read got %s", before, got)
 		}
 	}
+}
+
+// These are the commands of phpredis if another group's redirect makes it reload its map while it watches.
+// Its transaction then comes on a new connection, so only a refusal of the WATCH could save the update.
+func TestOpenBugANamelessClientCanLeaveItsWatchBehind(t *testing.T) {
+	s, b := newService(1, Config{})
+	watching, other, renewed := dial(s), dial(s), dial(s)
+	watched := converse(watching, b, []string{"WATCH", "k"})
+	converse(other, b, []string{"SET", "k", "newer"})
+	for _, command := range []string{"MULTI", "SET k stale", "EXEC"} {
+		converse(renewed, b, strings.Fields(command))
+	}
+	openbug.Shows(t, !strings.HasPrefix(watched, "-") && strings.Contains(converse(other, b, []string{"GET", "k"}), "stale"), "the update is lost")
 }

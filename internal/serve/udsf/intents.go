@@ -20,6 +20,11 @@ import (
 //
 // A first use that reads the schema after the mark defeats the deletion. One that read it before
 // had stored its intent, so by the time of the search its write has been made, or never will be.
+//
+// Items may outlive their schema, and are then written with no new alias. So that it cannot be stored again meanwhile:
+//
+//	such a write   stores an intent, finds none of the schema's own, finds no schema, and writes
+//	the schema     stores an intent, uses up the ID of each other intent's write, checks those items, and writes
 
 // markTag is that mark.
 const markTag = "leaving"
@@ -42,7 +47,7 @@ func (s *storage) intentsFor(schema string) string {
 
 // writeUnderSchema is write for a change that has a schema. If old is given, the conditions must ensure that the item is still that.
 func (q *request) writeUnderSchema(k kind, old *item, c change, attempt int, conditions ...client.Option) (_ outcome, err error) {
-	isFirstUse := old == nil || !slices.Contains(old.TagValues(schemaTag), c.schema.ID)
+	isFirstUse := old == nil || c.outlivesSchema || !slices.Contains(old.TagValues(schemaTag), c.schema.ID)
 	if isFirstUse {
 		i := intent{q.key(k, q.id), rand.Text(), []byte("first use")}
 		if q.idempotency != nil {
@@ -66,9 +71,21 @@ func (q *request) writeUnderSchema(k kind, old *item, c change, attempt int, con
 			return outcome{}, err
 		}
 	}
+	if k == schemas {
+		if err := q.useUpIntents(); err != nil {
+			return outcome{}, err
+		} else if err := q.checkSurvivors(c.schema); err != nil {
+			return outcome{}, err
+		}
+		return q.write(k, c, attempt, conditions...)
+	} else if c.outlivesSchema {
+		if err := q.checkNotBeingStored(c.schema.ID); err != nil {
+			return outcome{}, err
+		}
+	}
 	stored, err := q.load(q.ctx, schemas, c.schema.ID)
 	switch {
-	case err != nil:
+	case err != nil, stored == nil && c.outlivesSchema:
 	case stored == nil:
 		err = notFound(schemas.noun)
 	case stored.schema().addsUniqueKeyTo(c.schema):
@@ -106,16 +123,35 @@ func (q *request) checkSchemaUnused(stored *item) error {
 		}
 		stored.Tags, stored.Version = map[string]string{etagTag: strconv.FormatInt(stored.shownVersion(), 10)}, marked
 	}
-	intents, err := client.JSON[intent](q.Fleet).Find(q.ctx, client.Filter{Prefix: q.intentsFor(q.id)}, 0)
-	err = cmp.Or(err, cmp.Or(forEach(intents, func(i client.Session[intent]) error {
+	if err := q.useUpIntents(); err != nil {
+		return err
+	}
+	return search()
+}
+
+func (q *request) intentsOf(schemaID string) ([]client.Session[intent], error) {
+	return client.JSON[intent](q.Fleet).Find(q.ctx, client.Filter{Prefix: q.intentsFor(schemaID)}, 0)
+}
+
+// useUpIntents returns once each item's write that has an intent for the schema in the request's path has been made, or never will be.
+func (q *request) useUpIntents() error {
+	intents, err := q.intentsOf(q.id)
+	return cmp.Or(err, cmp.Or(forEach(intents, func(i client.Session[intent]) error {
+		if i.Value.Key == q.key(schemas, q.id) {
+			return nil
+		}
 		_, err := q.sessions.Remove(q.ctx, i.Value.Key, append(i.Value.options(), never)...)
 		if failedCondition(err) || isReusedID(err) || errors.Is(err, client.ErrAliasTaken) {
 			return nil
 		}
 		return err
 	})...))
-	if err != nil {
-		return err
+}
+
+func (q *request) checkNotBeingStored(schemaID string) error {
+	intents, err := q.intentsOf(schemaID)
+	if slices.ContainsFunc(intents, func(i client.Session[intent]) bool { return i.Value.Key == q.key(schemas, schemaID) }) {
+		return sbi.Problemf(http.StatusServiceUnavailable, "", "nothing was changed, since the schema is being stored again: try again")
 	}
-	return search()
+	return err
 }

@@ -64,13 +64,13 @@ func putSchema(q *request) error {
 		}
 	}
 	o, err := q.modify(schemas, func(old *item) (change, error) {
-		err := q.check("schema", old.view())
+		c, err := change{Record: record.New(q.stamp, q.body)}, q.check("schema", old.view())
 		if err == nil && old != nil && s.addsUniqueKeyTo(old.schema()) { // its users would have no aliases for that
 			err = q.checkSchemaUnused(old)
 		} else if err == nil && old == nil && s.addsUniqueKeyTo(new(schema)) {
-			err = q.checkSurvivors(&s)
+			c.schema, err = &s, q.checkSurvivors(&s) // and again once their writes are held up
 		}
-		return change{Record: record.New(q.stamp, q.body)}, err
+		return c, err
 	})
 	return q.answer(o, err, (*item).view)
 }
@@ -127,7 +127,6 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 		return c, err
 	}
 	c.options = append(c.options, client.AddTag(schemaTag, id))
-	c.schema = s
 	if s == nil { // it keeps the values that it holds, for when the schema is stored again
 		for name, values := range tags {
 			for _, value := range values {
@@ -136,8 +135,9 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 				}
 			}
 		}
-		s = new(schema)
+		s, c.outlivesSchema = &schema{ID: id}, true
 	}
+	c.schema = s
 	for _, tag := range s.Tags {
 		if tag.Required && tags[tag.Name] == nil {
 			return c, sbi.Missing(fmt.Sprintf("the tag %q, by its schema", tag.Name))

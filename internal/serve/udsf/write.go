@@ -18,7 +18,9 @@ type change struct {
 	*record.Record
 	options []client.Option
 	aliases []string // one for each value of a UNIQUE_KEY
-	schema  *schema  // as it was read, if the change is bound by one
+	schema  *schema  // as it was read, if the change is bound by one; or a new one with a UNIQUE_KEY, which the change stores
+	// outlivesSchema means that the schema has been lost, and has only its ID here.
+	outlivesSchema bool
 	// blind means that it has a schema, and is the same whatever it replaces. The read before it only spares it an intent.
 	blind bool
 }
