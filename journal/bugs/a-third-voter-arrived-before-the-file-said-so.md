@@ -15,9 +15,10 @@ A second reader (a model) showed that the rule, if it also applied to a group wi
 Another reader foresaw a wait while the first voter of a new second zone is copied, if that slot's home is still in the lost zone. A real `host remove --gone` did not go that way, since it first makes homes of the stand-ins. It could if none had been seated.
 
 **A move that passes the majority straight on** kept the old rule until its round ended, so the zone that now had three voters waited only for itself. An unforced `host remove` plans one: with the witnesses in a third site, it replaces east's three hosts by one in west and two in a new zone.
+On real processes the command was killed once the first voter had been seated, west was cut off from the other data hosts, confirmed 20 writes, and was destroyed. Four runs lost 4 to 15 of them, and four with the fix lost none.
 The group now waits for both zones throughout such a move. That costs nothing, since either zone's loss would stop it anyway. A move that takes the majority away from the witnesses' zone had the same hole, and now has the rule from its start.
 To go by the roster's seat was not chosen: what a far voter has stored never falls within a term, so the entries in flight at the change would have counted for the wrong zone.
 
-**What remains,** from reading. A voter that takes the lead before it has reread the file lacks the rule until it does.
+**What remains,** from reading. A voter that takes the lead before it has reread the file lacks the rule until it does (`sim.TestOpenBugALeaderThatHasNotReadOfAMoveLetsOneSiteSaveAlone`).
 
 **Tests.** `TestAGroupWaitsForAFarVoterBeforeAZoneGetsItsThird`, `TestARunningVoterLearnsThatAMoveHasBegun`, `TestAMoveThatPassesTheMajorityOnWaitsForBothZones` and `sim.TestASiteThatAMoveHasGivenTheMajorityWaitsForTheOther`.
