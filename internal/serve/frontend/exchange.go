@@ -120,7 +120,7 @@ func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
 		b.takeBack()
 	} else {
 		to.mailbox.put(b)
-		home.oweRing(to)
+		to.loop.Ring(true) // now, since the rest of the voter's turn may compress a round
 	}
 }
 

@@ -35,7 +35,7 @@ func (s *Service) makeGuesses(b *burst) {
 	if to := b.line.service; to.isPorter() {
 		b.guessesInMail = true
 		to.mailbox.putGuesses(b)
-		s.oweRing(to)
+		to.loop.Ring(true)
 	} else {
 		b.sendGuesses()
 	}

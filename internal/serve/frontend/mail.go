@@ -122,13 +122,6 @@ func (s *Service) tell(c *Conn, do func()) {
 	}
 }
 
-// oweRing has a porter woken at the end of the voter's turn, by when it has all its results.
-func (s *Service) oweRing(p *Service) {
-	if !slices.Contains(s.owedRings, p) {
-		s.owedRings = append(s.owedRings, p)
-	}
-}
-
 // ringHome has the voter take a turn, at once unless it is waiting for its next round.
 func (s *Service) ringHome() { s.hasMailed = s.isPorter() }
 

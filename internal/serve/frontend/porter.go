@@ -40,8 +40,8 @@ type common struct {
 	ownAnchors ownAnchors
 
 	// These are under that lock.
-	porters, owedRings []*Service
-	working            []*Service // the first of the porters
+	porters []*Service
+	working []*Service // the first of the porters
 
 	view           atomic.Pointer[view] // nil until there is a porter
 	reclaiming     atomic.Bool          // see reclaim.go

@@ -26,7 +26,7 @@ type view struct {
 // credentials are replaced whenever the users or the keys of tickets change.
 type credentials struct{ ticketKeys [][]byte }
 
-// publishView also wakes the porters that have something to do.
+// publishView also wakes the porters, if they must act on a change.
 func (s *Service) publishView() {
 	if s.loop == nil {
 		return
@@ -41,12 +41,10 @@ func (s *Service) publishView() {
 	}
 	s.view.Store(v)
 	if old == nil || len(old.working) != len(v.working) || old.credentials != v.credentials || old.ownership != v.ownership || old.routes != v.routes {
-		s.owedRings = append(s.owedRings[:0], s.porters...)
+		for _, p := range s.porters {
+			p.loop.Ring(true)
+		}
 	}
-	for _, p := range s.owedRings {
-		p.loop.Ring(true)
-	}
-	s.owedRings = s.owedRings[:0]
 }
 
 // announce makes new credentials apply to all input that any thread receives from now on.
