@@ -78,6 +78,9 @@ var outageMutants = []mutant{
 	{"a voter with nothing to write is held by its checkpoint", "TestAnIdleVoterWhoseLogOutranItsCheckpointIsNotTakenToHang", []edit{
 		{"protocol/voter/logwriter.go", "maintaining && w.next.dirty &&", "maintaining &&"},
 	}},
+	{"a log may take all its room at the start of a checkpoint", "TestWritesThatOutrunACheckpointSlowDownAndNeverStop", []edit{
+		{"protocol/voter/maintenance.go", "return m.view.Progress()", "return 1"},
+	}},
 	{"a checkpoint is due only by the bytes written", "TestLargeSparesDoNotMakeALogOutgrowItsCheckpoints", []edit{
 		{"protocol/voter/logwriter.go", ", w.own.ObsoleteBytes(w.Applied.Index)", ""},
 	}},

@@ -194,3 +194,33 @@ func TestReplaceTakesASlotFromAProcessThatKeepsRetakingIt(t *testing.T) {
 		b.Kill()
 	})
 }
+
+// Each checkpoint takes over four seconds, and the group needs all its three voters. The writes could fill a log's room in one.
+func TestWritesThatOutrunACheckpointSlowDownAndNeverStop(t *testing.T) {
+	scenario(t, func(w *World) {
+		const chunkTime = 500 * ms
+		w.Be(LoneWitness)
+		five, size, rewrite := filled(w)
+		kill(five[3:]...)
+		w.Run(5 * second)
+		for _, p := range five[:3] {
+			p.drive.before = func(op memfs.Op, path string) {
+				if op == memfs.Flush && strings.HasSuffix(path, ".snapshot.new") {
+					w.sleep(chunkTime)
+				}
+			}
+		}
+		for before := five[0].voter.Counters().Checkpoints; five[0].voter.Counters().Checkpoints < before+3; {
+			began := w.now
+			rewrite(1)
+			w.Require("a write waits for two chunks at most", w.now-began < 2*chunkTime+200*ms)
+			for _, p := range five[:3] {
+				w.Require("the disk holds three times the data at most", p.Dir.Usage() < 3*size+size/8)
+			}
+		}
+		for _, p := range five[:3] {
+			p.drive.before = nil
+		}
+		restartAll(five[3:])
+	})
+}

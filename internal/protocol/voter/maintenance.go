@@ -3,6 +3,7 @@ package voter
 import (
 	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
 )
 
 // maintenance runs a member's background disk work, one task at a time. Once the member
@@ -14,6 +15,8 @@ type maintenance struct {
 	receipts *receipts
 	// planned is set from when a task is chosen until it ends, and running while its Job is under way.
 	planned, running bool
+	// view is that of the checkpoint that is running, if any.
+	view *session.View
 	// sawSeat is set once this member has applied its seat, and markedSeated once the manifest says so.
 	sawSeat, markedSeated bool
 	// reclaimed is set once it has freed the room in older subdirectories, which keeping a log does not wait for.
@@ -60,10 +63,18 @@ func (m *maintenance) schedule(prepare func() task) {
 		}
 		m.running = true
 		m.out.Jobs = append(m.out.Jobs, &Job{node: m.node, Background: true, Run: run, then: func() {
-			m.planned, m.running = false, false
+			m.planned, m.running, m.view = false, false, nil
 			m.damaged = m.damaged && !m.pruned
 		}})
 	})
+}
+
+// progress returns how much of the running checkpoint's snapshot has been written, and 1 if there is none.
+func (m *maintenance) progress() float64 {
+	if m.view == nil {
+		return 1
+	}
+	return m.view.Progress()
 }
 
 // markSeated marks the storage. The older subdirectories can then go: this
@@ -114,6 +125,7 @@ func (m *maintenance) considerCheckpoint() {
 			return nil // a later snapshot has arrived
 		}
 		m.counters.Checkpoints++
+		m.view = view
 		return func() error {
 			defer view.Close()
 			return own.Checkpoint(snapshot)

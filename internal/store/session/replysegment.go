@@ -24,7 +24,10 @@ func (v *View) SplitReplies(size uint64) (first uint64, replySegments []func(buf
 	oldest := v.replies.first
 	for end := (oldest/size + 1) * size; end <= v.replies.end(); end += size {
 		replySegment := v.replies.take(int(end - v.replies.first))
-		replySegments = append(replySegments, replySegment.nextReplySegmentChunk)
+		replySegments = append(replySegments, func(buf []byte) []byte {
+			v.done.Store(int64(replySegment.first-oldest) * replyBytes) // the disk may have had the earlier segments
+			return replySegment.nextReplySegmentChunk(buf)
+		})
 	}
 	if len(replySegments) > 0 {
 		v.head[0] = append(binfmt.AppendNumbers(nil, itemReplyRange, oldest, v.replies.first), v.head[0]...)

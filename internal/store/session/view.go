@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
@@ -94,6 +95,10 @@ type View struct {
 	compressor     *chunkCompressor // nil unless Compress has been called
 	encoded, given int64            // the bytes of its chunks so far, before compression and after
 
+	// done counts up to about size, and is beyond it only at the end. Neither needs mu, which is held for the length of a chunk.
+	done atomic.Int64
+	size int64
+
 	head                   [][]byte // the items before the events, already encoded and divided into chunks
 	tenures                []tenureRun
 	pieces                 []savedPiece
@@ -176,7 +181,7 @@ func (s *Store) View() *View {
 		head, items = append(cut(head), item...), items+1
 	}
 	return &View{
-		head: append(full, head), items: items, pieces: pieces, level: s.level,
+		head: append(full, head), items: items, size: s.Bytes(), pieces: pieces, level: s.level,
 		tenures:  slices.Collect(s.moves.tenures.runs(keyspace.Range{Last: keyspace.HashSlots - 1})),
 		events:   s.feed.events.clone(),
 		selected: s.selective.save(),
@@ -237,8 +242,15 @@ func (v *View) fill(buf []byte) []byte {
 		buf = v.appendItem(buf)
 	}
 	v.encoded += int64(len(buf))
+	v.done.Store(min(v.done.Load()+int64(len(buf)), v.size))
+	if v.ended {
+		v.done.Store(v.size + 1)
+	}
 	return buf
 }
+
+// Progress returns about what share of the state has been given, which is 1 only at the end. It never waits.
+func (v *View) Progress() float64 { return float64(v.done.Load()) / float64(v.size+1) }
 
 func (v *View) appendItem(buf []byte) []byte {
 	if v.held.len > 0 {

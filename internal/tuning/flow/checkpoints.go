@@ -35,6 +35,8 @@ type Checkpoints struct {
 	// savedWork is the store's work at that snapshot. keptWork and keptChanges are those of a log from before a restart.
 	savedWork, keptWork int64
 	keptChanges         int
+	// room is that of the last Load.
+	room, roomWhenTaken int64
 }
 
 // NewCheckpoints spaces the turns of a group's slots evenly, and puts those of other groups between them.
@@ -55,7 +57,7 @@ type Load struct {
 
 // Taken records a snapshot for the disk, given the store's ReplayWork.
 func (c *Checkpoints) Taken(work int64) {
-	*c = Checkpoints{limits: c.limits, untilTurn: c.untilTurn, savedWork: work}
+	*c = Checkpoints{limits: c.limits, untilTurn: c.untilTurn, savedWork: work, roomWhenTaken: c.room}
 }
 
 // Kept records that an earlier log, which has some configuration entries, stands for the last snapshot.
@@ -82,6 +84,7 @@ func (c *Checkpoints) growth(l Load, work int64, changes int) int64 {
 // Review reports whether a snapshot is due. If so, the caller takes one.
 func (c *Checkpoints) Review(l Load) (due bool) {
 	interval, grown := c.interval(l), c.growth(l, l.Work-c.savedWork, c.changes)
+	c.room = l.Room
 	if grown > c.counted {
 		c.untilTurn, c.counted = c.untilTurn-float64(grown-c.counted)/float64(interval), grown
 	}
@@ -95,10 +98,16 @@ func (c *Checkpoints) Review(l Load) (due bool) {
 	return grown >= interval/leeway
 }
 
-// Overruns reports whether the log has grown so much during a checkpoint that it must wait for its end.
+// Overruns reports whether the log has grown so much during a checkpoint that it must wait for that to get further.
 // A log that had filled the disk could never be shortened, since that takes room for a snapshot.
 //
-// With [Checkpoints], this keeps the log to the size of the state, and so the disk to three times that, beyond a constant.
-func (l *Limits) Overruns(grown, snapshotBytes int64) bool {
-	return grown > l.Overrun+snapshotBytes*3/10
+// The log may take as much room as the state, beyond a constant, and so the disk three times that. What is left of that room is given
+// out as the checkpoint's progress goes from 0 to 1, so that writes which outrun it slow down from the start, and never stop for long.
+func (c *Checkpoints) Overruns(grown, state int64, progress float64) bool {
+	room := c.limits.Overrun + min(max(c.limits.Checkpoint+state-c.roomWhenTaken, state*3/10), state/2)
+	if progress < 1 {
+		atOnce, forDeleting := c.limits.Overrun/2, c.limits.Overrun/4
+		room = atOnce + int64(progress*float64(room-atOnce-forDeleting))
+	}
+	return grown > room
 }

@@ -55,7 +55,7 @@ type Timing struct {
 	// Retention is how long applied entries stay in memory for voters that lag.
 	Retention time.Duration
 
-	// Poll is how often a process without a leader looks at its timeouts.
+	// Poll is how often a process without a leader looks at its timeouts, and a write that waits for a checkpoint at its progress.
 	Poll time.Duration
 	// Retry is the pace at which an unanswered message is repeated.
 	Retry time.Duration
