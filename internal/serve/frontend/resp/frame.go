@@ -127,20 +127,20 @@ func (f *Framer) array(words [][]byte, data []byte, limit int) ([][]byte, int, e
 // header parses a line such as "$12\r\n", and returns its number and length.
 func header(data []byte, kind byte) (number, n int, err error) {
 	const longest = len("$536870912")
-	for n = 1; n < min(len(data), longest) && data[n]-'0' <= 9; n++ {
-		number = number*10 + int(data[n]-'0')
-	}
-	switch {
-	case len(data) > 0 && data[0] != kind:
-		return 0, 0, errMalformed
-	case n >= len(data):
-		return 0, 0, ErrIncomplete
-	case data[n] != '\r' || n == 1 || number > maxSkipped:
-		return 0, 0, errMalformed
-	case n+1 == len(data):
-		return 0, 0, ErrIncomplete
-	case data[n+1] != '\n':
+	if len(data) > 0 && data[0] != kind {
 		return 0, 0, errMalformed
 	}
-	return number, n + 2, nil
+	for i := 1; i < len(data); i++ {
+		switch digit := data[i] - '0'; {
+		case i > longest || number > maxSkipped:
+			return 0, 0, errMalformed
+		case digit <= 9:
+			number = number*10 + int(digit)
+		case data[i] != '\r' || i == 1 || i+1 < len(data) && data[i+1] != '\n':
+			return 0, 0, errMalformed
+		case i+1 < len(data):
+			return number, i + 2, nil
+		}
+	}
+	return 0, 0, ErrIncomplete
 }
