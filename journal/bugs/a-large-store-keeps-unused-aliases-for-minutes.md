@@ -11,7 +11,7 @@ With more than 16 groups it still waits until each new connection would free 128
 
 **Not chosen.** The sessions' groups could list the aliases that they have dropped, which needs no scan. But a writer that crashed, or a new leader, would still need one.
 
-**Cost.** While any reservation is unused, a group makes up to 20,000 checks a second, which take no round. That was not timed.
+**Cost.** While any reservation is unused, a group makes up to 20,000 checks a second, which take no round. That is [about 2% of a core](../a-leaders-front-end.md#the-sweeper).
 Freeing takes the same work as before, but it is now spread out. So a short benchmark on a large store of up to 16 groups now includes it, where it used to end before the first sweep.
 A group with a million reservations is swept only every 50 s.
 
