@@ -145,6 +145,7 @@ and for [each series of runs](runs).
 - [transactions](transactions.md): Transactions
 
 ## Speed
+- [a-leaders-front-end](a-leaders-front-end.md): A leader's front end gave up a fifth of a microsecond
 - [a-leaders-own-time](a-leaders-own-time.md): A leader's own time is spread too thin to cut much
 - [aligned-rounds](aligned-rounds.md): Aligned rounds, and what else shortens a receipt
 - [benchmark-values](benchmark-values.md): What the benchmark's values hold
