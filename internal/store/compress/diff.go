@@ -137,11 +137,14 @@ type step struct {
 	move, same int
 }
 
-// cut reads the next step. Nearly all have three numbers of one byte each.
+// cut reads the next step. Nearly all have two numbers of one byte, and then one of one or two.
 func (s *step) cut(diff []byte) (rest []byte, ok bool) {
-	if n := int(diff[0]) + 1; n+2 <= len(diff) && (diff[0]|diff[n]|diff[n+1]) < 0x80 {
-		s.fresh, s.move, s.same = diff[1:n], unzigzag(uint64(diff[n])), int(diff[n+1])
-		return diff[n+2:], true
+	if n := int(diff[0]) + 1; n+2 <= len(diff) {
+		isLong := int(diff[n+1] >> 7) // which is too hard to foresee for a branch
+		if last := n + 1 + isLong; last < len(diff) && diff[0]|diff[n]|diff[last] < 0x80 {
+			s.fresh, s.move, s.same = diff[1:n], unzigzag(uint64(diff[n])), int(diff[n+1]&0x7f)|int(diff[last])<<7&-isLong
+			return diff[last+1:], true
+		}
 	}
 	f := binfmt.NewReader(diff)
 	s.fresh, s.move, s.same = f.Bytes(), unzigzag(uint64(f.Int(4*MaxText))), f.Int(MaxText)
