@@ -183,6 +183,28 @@ func TestNoiseIsSeldomTriedAndNeverGrows(t *testing.T) {
 	}
 }
 
+func TestShortEntriesOfNoiseAreSeldomTriedAndDoNotStopOthersFromBeingCompressed(t *testing.T) {
+	s, c, tries := compressibleStore(), new(Compressor), 0
+	compresses := func(value []byte) bool {
+		c.outline = nil
+		compressed, _ := c.Compress(s, encodeOps(setOp("a", value)), &Proposal{Round: 1})
+		tries += min(len(c.outline), 1)
+		return compressed != nil
+	}
+	for round := range 640 {
+		if compresses(randomBytes(byte(round), 1000)) || !compresses(make([]byte, 1000)) {
+			t.Fatalf("round %d: noise was compressed, or zeros were not", round)
+		}
+	}
+	tries = 0
+	for round := range 640 {
+		compresses(randomBytes(byte(round), 1000))
+	}
+	if tries > 80 {
+		t.Errorf("%d of 640 entries were tried", tries)
+	}
+}
+
 func TestAMalformedCompressedEntryIsRefused(t *testing.T) {
 	wrap := func(outline []byte, padding int) []byte {
 		text := new(compress.Encoder).Append(nil, outline, []compress.Span{{To: len(outline)}})
