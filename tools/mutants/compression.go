@@ -5,6 +5,9 @@ var compressionMutants = []mutant{
 	{"a diff from a session that an unapplied entry rewrites", "TestDiffsSurviveWhatBefallsTheirEntries", []edit{
 		{"store/session/compressor.go", "uint64(age) < p.Round-p.Applied", "age > age"},
 	}},
+	{"a write in flight is hidden by another in its bucket", "store/session.TestOnlyKeysWithWritesInFlightLoseTheirDiffs", []edit{
+		{"store/session/compressor.go", "w.inFlight(p) && w.key != bits", "false"},
+	}},
 	{"a diff is applied to any version", "store/session.TestAnEntryIsVoidEverywhereIfASessionIsNotAsItsLeaderForesaw", []edit{
 		{"store/session/expand.go", "e.version != d.version", "false"},
 	}},

@@ -305,6 +305,32 @@ func TestNoDiffRestsOnASessionThatAnEntryInFlightWillExpire(t *testing.T) {
 	}
 }
 
+func TestOnlyKeysWithWritesInFlightLoseTheirDiffs(t *testing.T) {
+	s, c, value := compressibleStore(), new(Compressor), randomBytes(1, 100)
+	updates := func(from, to int) (writes []byte) {
+		for n := from; n < to; n++ {
+			writes = append(writes, encodeOps(setOp(fmt.Sprint(n), value))...)
+		}
+		return writes
+	}
+	diffs := func(round uint64, from, to int) (n int) {
+		_, bases := c.Compress(s, updates(from, to), &Proposal{Round: round, Settled: true})
+		for d := newDecoder(bases); d.More(); n++ {
+			d.Bytes()
+			d.Number()
+		}
+		return n
+	}
+	s.Apply(updates(0, 3000))
+	diffs(1, 0, 2000) // a tenth of which share a bucket
+	if n := diffs(2, 2000, 3000); n < 970 {
+		t.Errorf("only %d of 1,000 other keys have diffs", n)
+	}
+	if n := diffs(3, 0, 3000); n > 0 {
+		t.Errorf("[void] %d keys have diffs from values that are about to change", n)
+	}
+}
+
 // A take changes a pool's value and not its version, so nothing would void an entry whose base it had changed.
 func TestNoDiffRestsOnAPool(t *testing.T) {
 	definition, _ := DefinePool([]byte("1"), []byte("9"), 0)
