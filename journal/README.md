@@ -154,6 +154,7 @@ and for [each series of runs](runs).
 - [eight-groups](eight-groups.md): The carrier has eight groups
 - [event-loop](event-loop.md): One event loop, and a voter that wakes one thread
 - [fewer-bytes-at-full-size](fewer-bytes-at-full-size.md): Fewer bytes at full size
+- [fewer-bytes-in-entries](fewer-bytes-in-entries.md): Fewer bytes in entries, and less work to apply them
 - [fleet-latency](fleet-latency.md): Latency in a whole fleet
 - [homes](homes.md): Homes: leading hash slots from their clients' site
 - [idle-groups](idle-groups.md): Idle groups whose sessions can expire

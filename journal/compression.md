@@ -4,6 +4,8 @@
 **Chosen:** a leader logs an update as a diff from the session's stored value, and compresses the entry with MinLZ. Snapshots have MinLZ, and on disk Huffman codes too.
 A JSON write takes 210 bytes a copy, not 1,086, and a snapshot a third of its size. Noise is seldom tried.
 
+Entries have since been given [codes and packed digits, and are decoded once](fewer-bytes-in-entries.md).
+
 ## The problem
 
 `carrier` has 250,000 writes a second. Five copies are 1.4 GB a second of log, and as much again of snapshots, on a disk that takes 2.0.
