@@ -50,10 +50,12 @@ func (s *Store) ApplyDecoded(writes []byte, o *Outlined, enter func()) (isVoid b
 		x := expanders.Get().(*expander)
 		defer expanders.Put(x)
 		writes, isVoid = s.expand(x, o)
-		o.Free()
+		s.hashedIDs = o.ids
 	}
 	enter()
 	s.Apply(writes)
+	s.hashedIDs = nil
+	o.Free()
 	return isVoid
 }
 

@@ -15,6 +15,8 @@ import (
 type Outlined struct {
 	outline []byte
 	diffs   []diff
+	// ids has the secureReplyID of each op that has an ID. It is hashed here, since that needs no store either.
+	ids []replyID
 }
 
 // A diff is all that expanding needs to know of a marked op, so that it need not decode that.
@@ -26,7 +28,7 @@ type diff struct {
 	mark, value, steps, end int32
 }
 
-const diffBytes = 56
+const diffBytes, idBytes = 56, 16
 
 var (
 	outlines     = sync.Pool{New: func() any { return new(Outlined) }}
@@ -38,7 +40,7 @@ func (o *Outlined) Size() int {
 	if o == nil {
 		return 0
 	}
-	return cap(o.outline) + cap(o.diffs)*diffBytes
+	return cap(o.outline) + cap(o.diffs)*diffBytes + cap(o.ids)*idBytes
 }
 
 // Free lets another entry have its memory, so it must not be used again. It may be nil, and need not be freed.
@@ -60,7 +62,7 @@ func checkCompressed(writes []byte) (*Outlined, error) {
 		return nil, err
 	}
 	o := outlines.Get().(*Outlined)
-	o.outline, o.diffs = append(o.outline[:0], text...), o.diffs[:0]
+	o.outline, o.diffs, o.ids = append(o.outline[:0], text...), o.diffs[:0], o.ids[:0]
 	if err := o.check(limit); err != nil {
 		return nil, err
 	}
@@ -96,6 +98,9 @@ func (o *Outlined) check(left int) error {
 			return err
 		}
 		left -= before - len(d.Rest())
+		if len(op.ID) > 0 {
+			o.ids = append(o.ids, secureReplyID(&op))
+		}
 		if isDiffed {
 			size, ok := o.addDiff(&op, mark, len(o.outline)-afterValue)
 			if !ok {

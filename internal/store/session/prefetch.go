@@ -115,7 +115,7 @@ func (s *Store) prefetch(ops []decodedOp) []chain {
 	}
 	for i := range ops {
 		if op := &ops[i].op; len(op.ID) > 0 {
-			ops[i].id = s.replyIDOf(op)
+			ops[i].id = s.nextReplyID(op)
 		}
 	}
 	for i := range ops { // apart from the hashing, since only requests that are close together overlap their walks of the page tables

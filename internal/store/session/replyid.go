@@ -38,6 +38,18 @@ func (s *Store) replyIDOf(op *Op) replyID {
 	return legacyReplyID(op)
 }
 
+// nextReplyID is replyIDOf for each op with an ID in turn.
+func (s *Store) nextReplyID(op *Op) replyID {
+	if len(s.hashedIDs) > 0 {
+		id := s.hashedIDs[0]
+		s.hashedIDs = s.hashedIDs[1:]
+		if s.hasSecureIDs() && !s.hasFenceID(op) {
+			return id
+		}
+	}
+	return s.replyIDOf(op)
+}
+
 // fenceIDsLevel is the feature level from which the ID of a fence covers its prefixes.
 // Its key is an owner, which any user may name, so only they keep users' IDs apart.
 const fenceIDsLevel = 6

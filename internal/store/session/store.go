@@ -47,6 +47,8 @@ type Store struct {
 	together int
 	// overpaid is the weight of the expiries that this entry's writes have done beyond what they owed. Advance clears it.
 	overpaid int
+	// hashedIDs has the secure reply IDs of the entry's ops that have yet to be decoded, if its check has made them. It is nil between entries.
+	hashedIDs []replyID
 	// passing has the aliases that the Atomic op in progress passes on. It is nil between ops.
 	passing map[localAlias]bool
 	// reserving has those that the write in progress is to reserve. It is nil between ops.
