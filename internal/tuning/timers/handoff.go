@@ -50,7 +50,8 @@ func (c *Claims) Retired() {
 }
 
 // Began gives a leader time to answer before a survey reads the log again, however long the claimant took to start.
-func (c *Claims) Began() { c.nextSurvey = max(c.nextSurvey, c.Now+c.Timing.Retry) }
+// Nor has anybody left it unanswered for that time, so a claim that is lost is soon repeated.
+func (c *Claims) Began() { c.since, c.nextSurvey = c.Now, max(c.nextSurvey, c.Now+c.Timing.Retry) }
 
 // Ruled records a leader's ruling.
 func (c *Claims) Ruled(refused bool) {
