@@ -15,7 +15,7 @@ var largeMutants = []mutant{
 		{"store/storage/keep.go", "errors.Join(file.Sync(), file.Uncache())", "nil"},
 	}},
 	{"large: the open segment linked", "TestAnOriginalCannotHarmTheFilesThatItsSuccessorHasKept", []edit{
-		{"store/storage/keep.go", "kept.writtenFile, err = o.copySegment(subdir, found, kept.name)", "err = o.link(subdir, found, kept.name.String())"},
+		{"store/storage/keep.go", "kept.writtenFile, err = o.copySegment(f.subdir, found, kept.name)", "err = o.link(f, found, kept.name.String())"},
 	}},
 	{"large: a file remembered though it has changed", "store/storage.TestARescanReadsAFileThatHasBeenWrittenTo", []edit{
 		{"store/storage/rescan.go", "uint64(i.Modified), ", ""},

@@ -113,7 +113,7 @@ func (o *Writer) prepareKept(f *LogInfo, r Record, series uint64) (out *frameWri
 	var listed []byte
 	for _, found := range f.files {
 		found.name.series = f.snapshot.series
-		kept, err := o.keepFile(f.subdir, found, series)
+		kept, err := o.keepFile(f, found, series)
 		if err != nil {
 			return nil, log, err
 		}
@@ -138,7 +138,7 @@ func (o *Writer) prepareKept(f *LogInfo, r Record, series uint64) (out *frameWri
 	return out, log, err
 }
 
-func (o *Writer) keepFile(subdir string, found foundFile, series uint64) (logFile, error) {
+func (o *Writer) keepFile(f *LogInfo, found foundFile, series uint64) (logFile, error) {
 	if err := o.stopped(); err != nil {
 		return logFile{}, err
 	}
@@ -148,19 +148,19 @@ func (o *Writer) keepFile(subdir string, found foundFile, series uint64) (logFil
 	switch kept.name.suffix {
 	case openSuffix:
 		kept.name.suffix = closedSuffix
-		kept.writtenFile, err = o.copySegment(subdir, found, kept.name)
+		kept.writtenFile, err = o.copySegment(f.subdir, found, kept.name)
 	case snapshotSuffix:
-		err = o.link(subdir, found, kept.name.String()+newSuffix)
+		err = o.link(f, found, kept.name.String()+newSuffix)
 	default:
-		err = o.link(subdir, found, kept.name.String())
+		err = o.link(f, found, kept.name.String())
 	}
 	kept.writtenFile = o.under(kept.name.String(), kept.writtenFile)
 	return kept, err
 }
 
 // link gives a file of another subdirectory a name in this one, and makes sure that its contents are durable.
-func (o *Writer) link(subdir string, found foundFile, name string) error {
-	from := filepath.Join(subdir, found.name.String())
+func (o *Writer) link(f *LogInfo, found foundFile, name string) error {
+	from := filepath.Join(f.subdir, found.name.String())
 	if err := o.root.Link(from, filepath.Join(o.name, name)); err != nil {
 		return fmt.Errorf("%v", err) // a file system without links may give any error
 	}
@@ -171,7 +171,7 @@ func (o *Writer) link(subdir string, found foundFile, name string) error {
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	defer o.closeFinished(file, f.Bytes)
 	if info, err := file.Stat(); err != nil || info != found.info {
 		return fmt.Errorf("%s is not the file that was read", from)
 	}

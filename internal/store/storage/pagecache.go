@@ -3,7 +3,8 @@ package storage
 // A small log is written over its spares within seconds, in the same cached pages. A large one would pass gigabytes
 // through the page cache that nobody reads. Each append would then wait for fresh memory: for the kernel to reclaim
 // some or, in a virtual machine, for the host to supply it. So a large log's files leave the cache once they are on the
-// device, and the next ones take the same pages. The price is that a restart reads from the device.
+// device, and the next ones take the same pages. The price is that a restart reads from the device. They also leave it
+// after they have been kept or scrubbed, since a restart must read a cached file a second time (see keep.go).
 // See journal/large-stores.md.
 
 const (
@@ -21,9 +22,9 @@ func (o *Writer) uncaches(written int64) bool {
 	return large
 }
 
-// closeSegment closes a file that has been synced. Emptying its cache can take milliseconds, for which no append should wait.
-func (o *Writer) closeSegment(file File) {
-	if !o.uncaches(o.LogBytes()) {
+// closeFinished closes a file of a log of some size. Emptying its cache can take milliseconds, for which no append should wait.
+func (o *Writer) closeFinished(file File, logBytes int64) {
+	if !o.uncaches(logBytes) {
 		file.Close()
 		return
 	}

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"example.com/muster/internal/lab/memfs"
@@ -116,6 +117,54 @@ func TestALargeLogLeavesThePageCacheAndItsSparesAreNotReadBack(t *testing.T) {
 			t.Errorf("with large %v, %d KiB are cached, and writes had to read %d blocks", large, cached>>10, cache.reads)
 		}
 	}
+}
+
+// readFolder has its files' reads fill the cache too.
+type readFolder struct{ cachedFolder }
+
+type readFile struct{ *cachedFile }
+
+type readCache struct{ *pageCache }
+
+func (c readCache) Make(path string) (storage.Folder, error) {
+	folder, err := c.FS.Make(path)
+	return readFolder{cachedFolder{folder, c.pageCache}}, err
+}
+
+func (f readFolder) Folder(name string) (storage.Folder, error) {
+	folder, err := f.inner.Folder(name)
+	return readFolder{cachedFolder{folder, f.cache}}, err
+}
+
+func (f readFolder) Open(name string) (storage.File, error) {
+	file, err := f.inner.Open(name)
+	return readFile{&cachedFile{File: file, cache: f.cache}}, err
+}
+
+func (f readFile) ReadAt(data []byte, at int64) (int, error) {
+	f.touch(at, at+int64(len(data)))
+	return f.File.ReadAt(data, at)
+}
+
+// The next restart would have to read them twice.
+func TestTheFilesOfALargeLogLeaveThePageCacheOnceTheyHaveBeenKeptOrScrubbed(t *testing.T) {
+	disk := memfs.New()
+	disk.AllCached = true
+	cache := &pageCache{FS: disk, blocks: map[uint64]map[int64]bool{}}
+	w := populate(t, open(readCache{cache}, "data", 1))
+	w.dir.CachedBytes = 1
+	expectCold := func(when string) {
+		for _, path := range needed(disk.Files("data")) {
+			isFinished := strings.HasSuffix(path, ".snapshot") || strings.HasSuffix(path, ".annex")
+			if isFinished && len(cache.blocks[must(disk.Stat(path)).Inode]) > 0 {
+				t.Errorf("%s is cached after %s", path, when)
+			}
+		}
+	}
+	check(t, w.run(w.begin, w.keep, w.prune))
+	expectCold("it was kept")
+	check(t, w.own.Scrub())
+	expectCold("a scrub")
 }
 
 func TestOnlyALargeLogOfLargeRecordsGoesWithoutZerosAhead(t *testing.T) {

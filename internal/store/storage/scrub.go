@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 )
 
@@ -95,6 +96,9 @@ func (o *Writer) scrubNext(reader *audits) (finished bool, _ error) {
 			}
 		}
 		s.offset, err = reader.advance(r, max(s.offset, preambleBytes), f.last.offset)
+		if s.offset > f.last.offset && o.hasUncached.Load() && !strings.HasSuffix(f.path, openSuffix) {
+			_ = file.Uncache() // see pagecache.go
+		}
 		return err
 	})
 	_, inUse = o.fileWithSalt(s.left[0])
