@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"example.com/muster/internal/store/binfmt"
 )
 
 // A template is text with fields. Each field ends with its pace.
@@ -120,7 +122,7 @@ func (t *template) fill(buf []byte, part int, sources *[paces]noise) []byte {
 			for i := 0; i < f.n; i += 8 {
 				var digits uint64
 				digits, x = bits.Mul64(x, eightDigits)
-				out.putWord(at+i, decimalDigits(digits)+'0'*ones)
+				out.putWord(at+i, binfmt.SplitDigits(digits)+'0'*ones)
 			}
 			at += f.n
 		case number:
@@ -182,25 +184,16 @@ const eightDigits = 100_000_000
 func putNumber(out *sheet, at int, n uint64) int {
 	if n >= eightDigits {
 		at = putNumber(out, at, n/eightDigits)
-		out.putWord(at, decimalDigits(n%eightDigits)+'0'*ones)
+		out.putWord(at, binfmt.SplitDigits(n%eightDigits)+'0'*ones)
 		return at + 8
 	}
-	digits := decimalDigits(n)
+	digits := binfmt.SplitDigits(n)
 	zeros := bits.TrailingZeros64(digits|1<<56) / 8
 	out.putWord(at, digits>>(8*zeros&63)+'0'*ones)
 	return at + 8 - zeros
 }
 
 const ones = 0x0101010101010101
-
-// decimalDigits spreads the eight digits of a number over as many bytes, the first in the lowest. It divides by multiplying.
-func decimalDigits(n uint64) uint64 {
-	fours := n/10_000 | n%10_000<<32
-	hundreds := fours * 10486 >> 20 & 0x0000007f0000007f
-	twos := hundreds | (fours-100*hundreds)<<16
-	tens := twos * 103 >> 10 & 0x000f000f000f000f
-	return tens | (twos-10*tens)<<8
-}
 
 // putHex puts the last n digits of x, where n is from 1 to 16.
 func putHex(out *sheet, at int, x uint64, n int) int {

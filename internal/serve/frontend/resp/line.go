@@ -3,6 +3,8 @@ package resp
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"example.com/muster/internal/store/binfmt"
 )
 
 // The description of a session has a dozen numbers. Writing them with strconv took longer than copying its value.
@@ -30,20 +32,10 @@ func appendBulk[Text []byte | string](buf []byte, text Text) []byte {
 func appendPositive(buf []byte, n uint64) []byte {
 	const ascii = '0' * 0x0101010101010101
 	if n >= 1e8 {
-		return binary.LittleEndian.AppendUint64(appendPositive(buf, n/1e8), splitDigits(n%1e8)|ascii)
+		return binary.LittleEndian.AppendUint64(appendPositive(buf, n/1e8), binfmt.SplitDigits(n%1e8)|ascii)
 	}
-	digits := splitDigits(n)
+	digits := binfmt.SplitDigits(n)
 	leadingZeros := bits.TrailingZeros64(digits) / 8
 	buf = binary.LittleEndian.AppendUint64(buf, (digits|ascii)>>(8*leadingZeros))
 	return buf[:len(buf)-leadingZeros]
-}
-
-// splitDigits returns the eight digits of a number below 1e8, one in each byte and the first in the lowest.
-// Each step halves all its parts at once. In these ranges, x*10486>>20 is x/100 and x*103>>10 is x/10.
-func splitDigits(n uint64) uint64 {
-	fours := n/10000 | n%10000<<32
-	hundreds := fours * 10486 >> 20 & 0x0000007f0000007f
-	twos := hundreds | (fours-100*hundreds)<<16
-	tens := twos * 103 >> 10 & 0x000f000f000f000f
-	return tens | (twos-10*tens)<<8
 }
