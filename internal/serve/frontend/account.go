@@ -14,11 +14,12 @@ import (
 type resource int
 
 const (
-	loopTime    resource = iota // nanoseconds of one thread, in the current half of a turn
-	inFlight                    // the weight of the commands that the voter has
-	memory                      // bytes of unread replies, unfinished commands, transactions and watches
-	connections                 // that have logged in
-	splices                     // that this follower makes to its leader; see splice.go
+	loopTime     resource = iota // nanoseconds of one thread, in the current half of a turn
+	inFlight                     // the weight of the commands that the voter has
+	memory                       // bytes of unread replies, unfinished commands, transactions and watches
+	waitingInput                 // the part of that which is commands that wait for room or time; see unread.go
+	connections                  // that have logged in
+	splices                      // that this follower makes to its leader; see splice.go
 	resources
 )
 

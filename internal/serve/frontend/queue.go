@@ -16,17 +16,20 @@ type queue struct {
 	waiting []*Conn
 	// backlogged says that the account is in Service.backlog.
 	backlogged bool
+	// hasUnread says that one has been left unread (unread.go) since ResumeWaiting last began.
+	hasUnread bool
 	// During ResumeWaiting, waiting[next:end] have yet to be looked at, and those that were resumed are nil.
 	next, end int
 }
 
 // A wait is a connection's part in its user's queue.
 type wait struct {
-	paused   bool   // it is in the queue
-	since    int64  // a ticket from when it joined that
-	wanted   int    // the weight of the command that it could not yet afford, if any
-	nextTurn uint64 // it is read at most once in each turn
-	warned   bool   // the log has said that this client does not read
+	paused     bool   // it is in the queue
+	since      int64  // a ticket from when it joined that
+	wanted     int    // the weight of the command that it could not yet afford, if any
+	nextTurn   uint64 // it is read at most once in each turn
+	leftUnread bool   // see unread.go
+	warned     bool   // the log has said that this client does not read
 	// forMapUntil is when its wait for the map ends, or zero if it has not waited. See maptrust.go.
 	forMapUntil time.Duration
 	// forGrowth, unless zero, is the total of the growth in flight that it waits to see change. See growth.go.
@@ -35,7 +38,8 @@ type wait struct {
 
 // Readable tells c that input has arrived.
 func (c *Conn) Readable() {
-	if c.mayRead() {
+	c.considerLeavingUnread(0)
+	if c.mayRead() && !c.wait.leftUnread {
 		c.read()
 	} else {
 		c.pause()
@@ -45,7 +49,7 @@ func (c *Conn) Readable() {
 // read has the wire offer its input. The time that the kernel and TLS take is charged too.
 func (c *Conn) read() {
 	s := c.service
-	c.wait.paused, c.wait.nextTurn = false, s.turn+1
+	c.wait.paused, c.wait.leftUnread, c.wait.nextTurn = false, false, s.turn+1
 	s.clock, s.reading = s.cfg.Backend.Now(), true
 	c.wire.Resume()
 	s.reading = false
@@ -83,7 +87,7 @@ func (c *Conn) lacksRoom() bool { return c.wait.wanted > 0 && !c.fits(c.wait.wan
 func (c *Conn) mayResume() bool {
 	c.share()
 	hasRoom := !c.lacksRoom() || c.mayHaveException() || c.sheds()
-	return hasRoom && !c.ending && c.wait.nextTurn <= c.service.turn && c.mayRead()
+	return hasRoom && !c.ending && c.wait.nextTurn <= c.service.turn && !c.staysUnread() && c.mayRead()
 }
 
 // othersAwaitRoom reports whether the first in the queue of any user but a waits for room.
@@ -112,7 +116,7 @@ func (s *Service) ResumeWaiting() {
 		return cmp.Compare(a.ledger.lastException.Load(), b.ledger.lastException.Load())
 	})
 	for _, a := range s.backlog {
-		a.next, a.end = 0, len(a.waiting)
+		a.next, a.end, a.hasUnread = 0, len(a.waiting), false
 	}
 	for more := true; more; {
 		more = false
@@ -123,6 +127,7 @@ func (s *Service) ResumeWaiting() {
 	s.backlog = slices.DeleteFunc(s.backlog, func(a *account) bool {
 		a.waiting = slices.DeleteFunc(a.waiting, func(c *Conn) bool { return c == nil || c.ending })
 		a.backlogged, a.next, a.end = len(a.waiting) > 0, 0, 0
+		a.hasUnread = a.hasUnread && a.backlogged
 		return !a.backlogged
 	})
 }
@@ -133,6 +138,7 @@ func (q *queue) resumeNext() bool {
 	for ; q.next < q.end; q.next++ {
 		c := q.waiting[q.next]
 		if !c.mayResume() {
+			q.hasUnread = q.hasUnread || c.staysUnread()
 			c.readAheadIfNotReading()
 			continue
 		}
@@ -153,7 +159,7 @@ func (q *queue) resumeNext() bool {
 	return false
 }
 
-// roomStep is how often a thread with paused connections looks whether another has made room.
+// roomStep is how often a thread with paused connections looks whether another has made room, or whether it may read what it has left unread.
 const roomStep = time.Millisecond
 
 // wakeForWaiting returns now if a paused connection has room, and otherwise wake. It chooses the next turn's budget.
@@ -169,7 +175,7 @@ func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
 		}
 	}
 	s.timeBudget = calmTimeBudget
-	if len(s.backlog) > 0 && s.isShared() {
+	if len(s.backlog) > 0 && s.isShared() || slices.ContainsFunc(s.backlog, func(a *account) bool { return a.hasUnread }) {
 		return min(wake, now+roomStep)
 	}
 	return wake

@@ -14,7 +14,7 @@ type ledger struct {
 	lastException atomic.Int64
 }
 
-var sharedResources = [...]resource{inFlight, memory}
+var sharedResources = [...]resource{inFlight, memory, waitingInput}
 
 // A tally is what one thread knows of the use by a user, or by all of them.
 type tally struct {
