@@ -40,6 +40,7 @@ type conn struct {
 	// follower has spliced it, unless that is empty. It is then replaced at renewAt. See detour.go.
 	follower string
 	renewAt  time.Duration
+	accepted atomic.Bool // its voter has taken the direct connection, whether or not the handshake has ended
 	// See position.go. The continuity is set while connecting.
 	number     uint64
 	continuity continuity

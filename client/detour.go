@@ -15,16 +15,21 @@ import (
 // If the network keeps this client from a leader that its followers can hear, it takes a detour: a follower
 // splices a connection to the leader. That is a connection like any other, except that the leader reads it for only
 // ten seconds (see internal/serve/frontend/splice.go). So the next is made after five.
+//
+// A leader that is swamped by handshakes looks cut off too, and a detour costs it two more. So detours are slow to
+// begin if the leader may be swamped, and draw on the process's budget for dials.
 const (
 	// A detour begins once a group has served nothing for detourAfter, which is longer than a failover, and a
-	// new connection to its leader has failed or had directHeadStart. A leader that is only slow takes one.
+	// new connection to its leader has failed or had directHeadStart.
 	detourAfter, directHeadStart = 500 * time.Millisecond, 150 * time.Millisecond
+	// acceptedHeadStart is for a connection that has been accepted. That is almost always a slow leader's, but may be a proxy's.
+	acceptedHeadStart = 2 * time.Second
 	// spliceTimeout bounds an attempt through one follower.
 	spliceTimeout = 2 * time.Second
 	// After a detour that could not begin, the next waits for this share of the outage, within these bounds.
+	// After one that has run out of time it waits for the whole, since the leader is then slow for its followers too.
 	detourPauseShare, shortestDetourPause, longestDetourPause = 4, 100 * time.Millisecond, 10 * time.Second
-	// maxBeginning bounds the detours that a client is trying to begin. A leader that is swamped by handshakes
-	// looks cut off too, and each attempt costs it another.
+	// maxBeginning bounds the detours that a client is trying to begin.
 	maxBeginning = 8
 	// directPause follows a failure to connect directly during a detour.
 	directPause = time.Second
@@ -46,9 +51,17 @@ func (g *group) considerDetour() {
 		d.unconnected = 0
 	}
 	_, refuses := errors.AsType[errorReply](g.failed) // so it can be reached
-	cutOff := l.waited >= detourAfter && d.unconnected >= directHeadStart && l.stillFollowed && !refuses
+	headStart := directHeadStart
+	if g.conn != nil && g.conn.accepted.Load() {
+		headStart = acceptedHeadStart
+	}
+	cutOff := l.waited >= detourAfter && d.unconnected >= headStart && l.stillFollowed && !refuses
 	due := !d.running && !g.closed && clock() >= d.notBefore && g.dialDue(d.last)
-	if cutOff && due && g.client.detoursBeginning.Load() < maxBeginning {
+	if !cutOff || !due || g.client.detoursBeginning.Load() >= maxBeginning {
+		return
+	}
+	paid := allSearchDials.spend()
+	if paid {
 		g.client.detoursBeginning.Add(1)
 		d.running, d.last = true, newDial()
 		leader, follower := g.route.leader, l.witness
@@ -60,7 +73,9 @@ func (g *group) connected() bool { return g.conn != nil && g.conn.socket != nil 
 
 // takeDetour gives the group one spliced connection after another, until it has some other connection or none.
 func (g *group) takeDetour(leader, follower string) {
+	began := clock()
 	c := g.prepare(g.client.ctx, leader, follower, spliceTimeout)
+	timedOut := c == nil && clock()-began >= spliceTimeout
 	g.client.detoursBeginning.Add(-1)
 	inUse := c != nil && g.replace(nil, c)
 	if inUse {
@@ -80,8 +95,11 @@ func (g *group) takeDetour(leader, follower string) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	pause := min(max(g.outage.lasted/detourPauseShare, shortestDetourPause), longestDetourPause)
-	g.detour.running, g.detour.notBefore = false, clock()+pause
+	pause := g.outage.lasted
+	if !timedOut {
+		pause /= detourPauseShare
+	}
+	g.detour.running, g.detour.notBefore = false, clock()+min(max(pause, shortestDetourPause), longestDetourPause)
 }
 
 // successor returns a direct connection as soon as there is one, or else a spliced one when c is due for it, or nil.
@@ -158,7 +176,7 @@ func (g *group) replace(old, next *conn) bool {
 func (c *conn) open(ctx context.Context) (*socket, error) {
 	client := c.group.client
 	if c.follower == "" {
-		return client.open(ctx, c.addr, client.poller)
+		return client.openTelling(ctx, c.addr, client.poller, func() { c.accepted.Store(true) })
 	}
 	s, err := client.openThrough(ctx, c.follower, c.addr, client.poller)
 	if err == nil {

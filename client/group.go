@@ -261,6 +261,7 @@ func (g *group) awaitCalls() bool {
 func (g *group) connect(c *conn) error {
 	if c.follower == "" {
 		if s := g.promoteSpare(c.ctx, c.addr); s != nil {
+			c.accepted.Store(true)
 			ctx, cancel := context.WithTimeout(c.ctx, g.client.options.AttemptTimeout)
 			defer cancel()
 			if g.begin(ctx, c, s) == nil {

@@ -56,6 +56,11 @@ func (c *Client) tlsConfig(addr string) *tls.Config {
 
 // open connects to a voter, through a poller if one is given. The password goes with the first exchange.
 func (c *Client) open(ctx context.Context, addr string, poller *coalesce.Poller) (*socket, error) {
+	return c.openTelling(ctx, addr, poller, func() {})
+}
+
+// openTelling calls accepted between the dial and the handshake.
+func (c *Client) openTelling(ctx context.Context, addr string, poller *coalesce.Poller, accepted func()) (*socket, error) {
 	login, err := c.loginFor(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -76,6 +81,7 @@ func (c *Client) open(ctx context.Context, addr string, poller *coalesce.Poller)
 			}
 		}
 	}
+	accepted()
 	return c.greet(ctx, conn, login)
 }
 
