@@ -117,6 +117,19 @@ func TestSnapshot(t *testing.T) {
 	golden.Check(t, "snapshot", text.String())
 }
 
+func TestAPackedReplySegment(t *testing.T) {
+	s := session.New()
+	s.RaiseLevel(session.EighthLevel)
+	var b session.Batch
+	b.Add(&session.Op{Kind: session.Create, Key: []byte("first"), Owner: []byte("smf"), ID: []byte("1")})
+	b.Add(&session.Op{Kind: session.Set, Key: []byte("second"), Value: []byte("v"), ID: []byte("2")})
+	s.Apply(b.Writes())
+	view := s.View()
+	defer view.Close()
+	_, segments := view.SplitReplies(2)
+	golden.Check(t, "packed-reply-segment", fmt.Sprintf("%x\n", segments[0](nil)))
+}
+
 func TestAMove(t *testing.T) {
 	m, err := keyspace.NewMove("fleet", keyspace.Even(1), 1, keyspace.Range{Last: keyspace.HashSlots - 2})
 	require.NoError(t, err)

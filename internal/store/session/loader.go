@@ -66,8 +66,8 @@ func (l *Loader) Done() (*Store, error) {
 func (l *Loader) item(d *decoder) error {
 	s, item := l.store, d.Number()
 	switch {
-	case item == itemReplySegment && l.items == 0:
-		return l.replySegment(d)
+	case (item == itemReplySegment || item == itemPackedReplySegment) && l.items == 0:
+		return l.replySegment(d, item == itemPackedReplySegment)
 	case item == itemReplyRange && l.items == 0:
 		return l.replyRange(d.Number(), d.Number())
 	case item == itemSubscriptions && l.items > 0 && l.last <= itemConsumer:

@@ -73,7 +73,9 @@ const (
 	itemRecords           = 40
 	itemUntoldConsumer    = 41 // only in parcels
 	itemLostConsumers     = 42
-	itemOwedDate          = 49
+
+	itemPackedReplySegment = 60
+	itemOwedDate           = 49
 )
 
 const chunkBytes = 256 << 10
