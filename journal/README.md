@@ -175,6 +175,7 @@ and for [each series of runs](runs).
 - [rounds](rounds.md): When a round begins, and who is sent it
 - [snapshot-interval](snapshot-interval.md): How often to write a snapshot
 - [standard-load](standard-load.md): The standard load, and the floor
+- [starved-witnesses](starved-witnesses.md): Fewer rounds do not feed a starved witness
 - [stretching](stretching.md): Stretching rounds on a crowded machine
 - [what-every-copy-pays](what-every-copy-pays.md): What each of the five copies pays for a command
 - [what-is-left-to-trim](what-is-left-to-trim.md): What is left to trim in a command

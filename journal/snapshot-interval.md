@@ -1,7 +1,7 @@
 # How often to write a snapshot
 <!-- topic: speed -->
 
-A voter writes a snapshot so that it can drop its old log. These runs chose to write one when the log has grown to three times the snapshot. [A bound on the disk](#three-times-the-data-on-disk) has since replaced that.
+A voter writes a snapshot so that it can drop its old log. These runs chose to write one when the log has grown to three times the snapshot. [A bound on the disk](#three-times-the-data-on-disk) has since replaced that, and [voters now take turns](checkpoint-turns.md).
 
 At the peak of one machine the disk is the limit, and snapshots are a quarter of what it writes, so taking fewer looked like free bandwidth.
 Eight groups at 450,000 a second on a 32-vCPU EPYC, one 20 s run each:
