@@ -295,6 +295,8 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+func (f *file) Allocate(int64) {}
+
 func (f *file) Flush(bool) error { return f.do(Flush, f.path, func() error { return nil }) }
 
 func (f *file) Sync() error {

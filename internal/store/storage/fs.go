@@ -54,6 +54,8 @@ type File interface {
 	io.WriterAt
 	// Zero writes actual zeros over a range, not a hole. It does not move the point where Write continues.
 	Zero(from, to int64) error
+	// Allocate asks for the blocks of the file's first bytes now, so that they lie together. It changes neither its size nor its contents.
+	Allocate(bytes int64)
 	// Flush sends what was written to the device. It makes nothing durable. It waits
 	// for what the last Flush sent, and if wait is set, for what it has sent itself.
 	Flush(wait bool) error

@@ -215,6 +215,11 @@ func (f osFile) Zero(from, to int64) error {
 	return nil
 }
 
+// Allocate ignores a failure. Not every file system can do it, and a full one will fail the write.
+func (f osFile) Allocate(bytes int64) {
+	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, bytes)
+}
+
 func (f osFile) Flush(wait bool) error {
 	flags := unix.SYNC_FILE_RANGE_WAIT_BEFORE | unix.SYNC_FILE_RANGE_WRITE
 	if wait {

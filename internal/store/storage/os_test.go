@@ -28,3 +28,20 @@ func TestAFileWhoseOnlyNameIsAnothersIsNotReused(t *testing.T) {
 		t.Error("[reused] the successor's file would be overwritten")
 	}
 }
+
+// Readers and the check of the data path go by a file's size.
+func TestAllocatingChangesNeitherSizeNorContents(t *testing.T) {
+	folder, err := OS.Open(t.TempDir())
+	require.NoError(t, err)
+	defer folder.Close()
+	file, err := folder.Create("segment")
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.Write([]byte("record"))
+	require.NoError(t, err)
+	file.Allocate(1 << 20)
+	found := make([]byte, 100)
+	if n, _ := file.ReadAt(found, 0); string(found[:n]) != "record" {
+		t.Errorf("it holds %q", found[:n])
+	}
+}

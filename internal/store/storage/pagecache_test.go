@@ -17,6 +17,8 @@ type pageCache struct {
 	blocks map[uint64]map[int64]bool // by inode
 	reads  int                       // of blocks that were written in part, and were not cached
 	zeroed int64                     // bytes
+	// allocated is the bytes that were asked for ahead of their writes.
+	allocated int64
 }
 
 type inner = storage.Folder
@@ -81,6 +83,8 @@ func (f *cachedFile) Zero(from, to int64) error {
 	f.cache.zeroed += to - from
 	return f.File.Zero(from, to)
 }
+
+func (f *cachedFile) Allocate(bytes int64) { f.cache.allocated += bytes }
 
 func (f *cachedFile) Uncache() error {
 	delete(f.cache.blocks, must(f.Stat()).Inode)
@@ -192,6 +196,27 @@ func TestOnlyALargeLogOfLargeRecordsGoesWithoutZerosAhead(t *testing.T) {
 		expect(t, w.dir, w.saved)
 		if cache.zeroed > 0 != c.zeros {
 			t.Errorf("%+v: it wrote %d zeros", c, cache.zeroed)
+		}
+	}
+}
+
+func TestOnlyALargeLogWithRoomAllocatesItsSegmentsAhead(t *testing.T) {
+	for _, c := range []struct{ large, crowded, allocates bool }{{false, false, false}, {true, true, false}, {true, false, true}} {
+		cache := &pageCache{FS: memfs.New(), blocks: map[uint64]map[int64]bool{}}
+		w := populate(t, open(cache, "data", 1))
+		w.dir.IsCrowded = func() bool { return c.crowded }
+		if c.large {
+			w.dir.CachedBytes = 0
+		}
+		for range 100 {
+			last := w.saved.last()
+			r := storage.Record{Term: last.Term, Entries: entries(last.Term, last.Index+1, last.Index+3)}
+			check(t, w.own.Append(r))
+			w.saved = w.saved.with(r)
+		}
+		expect(t, w.dir, w.saved)
+		if cache.allocated > 0 != c.allocates {
+			t.Errorf("%+v: it allocated %d bytes ahead", c, cache.allocated)
 		}
 	}
 }
