@@ -169,6 +169,7 @@ and for [each series of runs](runs).
 - [peers](peers.md): Peers on equal terms, and the rows of the benchmark
 - [porters](porters.md): A busy leader's clients are served by threads that own them
 - [raft-codec](raft-codec.md): Raft's messages, coded by hand
+- [requests-of-a-sync](requests-of-a-sync.md): The requests of a sync
 - [round-costs](round-costs.md): What a round costs
 - [round-interval](round-interval.md): Rounds that follow the load, and what a witness adds to them
 - [rounds-by-rate](rounds-by-rate.md): An interval that follows the rate, and what else a receipt could gain
