@@ -12,7 +12,7 @@ var twoSiteMutants = []mutant{
 		{farFile, "min(ns.Applied.Index, ns.far.stored)}", "ns.Applied.Index}"},
 	}},
 	{"a move gives a site the majority, and it waits for no other", "TestASiteThatAMoveHasGivenTheMajorityWaitsForTheOther", []edit{
-		{farFile, "if l.cfg.IsFarNext != nil {", "if false {"},
+		{farFile, "i == 0 || by < stored {", "i == 0 {"},
 	}},
 	{"a follower is not told what the far voters have", "TestAFollowersNoteLeavesTheBaseWhereTheWestHasIt", []edit{
 		{"protocol/voter/node.go", "body.SetStoredFar(n.far.stored)", ""},

@@ -196,19 +196,20 @@ func (c *Config) majorityZone(group int) (zone string, voters int) {
 	return zone, voters
 }
 
-// crossedAt returns the zone that has just three of a data group's homes, if none of its witnesses has a majority there too.
+// crossedAt returns the zone that has just three of a data group's homes, if it may be crossed there.
 func (c *Config) crossedAt(group int) string {
-	if !c.mayCross() || witness.Is(group) {
-		return ""
+	if near, voters := c.majorityZone(group); voters == roster.Five.Quorum() && c.mayBeCrossedAt(near, group) {
+		return near
 	}
-	near, voters := c.majorityZone(group)
-	if voters != roster.Five.Quorum() || slices.ContainsFunc(c.WitnessesOf(group), func(w int) bool {
+	return ""
+}
+
+// mayBeCrossedAt is true of a data group none of whose witnesses has a majority in a zone.
+func (c *Config) mayBeCrossedAt(near string, group int) bool {
+	return c.mayCross() && !witness.Is(group) && !slices.ContainsFunc(c.WitnessesOf(group), func(w int) bool {
 		zone, _ := c.majorityZone(witness.Group(w))
 		return zone == near
-	}) {
-		return ""
-	}
-	return near
+	})
 }
 
 // crossedOnArrival is crossedAt once the group's move has ended, if that move gives a zone its third voter. A stand-in is no move.

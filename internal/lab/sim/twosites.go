@@ -28,14 +28,14 @@ func (w *World) MarkWest(lost bool) {
 	for _, p := range w.processes {
 		p.TwoSites = !lost
 		if p.up() {
-			p.voter.SetFar(p.isFar(), nil)
+			p.voter.SetFar(p.isFar()...)
 		}
 	}
 }
 
-func (p *Process) isFar() func(roster.Process) bool {
+func (p *Process) isFar() []func(roster.Process) bool {
 	if p.TwoSites {
-		return isWestern
+		return []func(roster.Process) bool{isWestern}
 	}
 	return nil
 }

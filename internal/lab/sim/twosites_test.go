@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -105,23 +104,10 @@ func TestASiteThatAMoveHasGivenTheMajorityWaitsForTheOther(t *testing.T) {
 		kept := save(w, "after the move")
 		w.Run(second)
 		for _, p := range west {
-			p.voter.SetFar(isWestern, nil)
+			p.voter.SetFar(isWestern)
 		}
 		takeOver(w, east, west, kill)
 		kept()
-	})
-}
-
-// The same, but the leader has yet to read that the move has begun.
-func TestOpenBugALeaderThatHasNotReadOfAMoveLetsOneSiteSaveAlone(t *testing.T) {
-	scenario(t, func(w *World) {
-		east, _ := inTwoSites(w, 400*ms)
-		w.Idle(time.Hour)
-		w.referee.westWasLost = true // or it would fail the run
-		w.Leader().voter.SetFar(func(q roster.Process) bool { return !isWestern(q) }, nil)
-		w.Isolate(east...)
-		reply := ask(w, w.Leader(), tooLargeForATail(w, "large"))
-		openbug.Shows(t, reply.Refusal == nil, "a write that only the east has is confirmed")
 	})
 }
 

@@ -40,10 +40,8 @@ type farSite struct {
 // have been applied, and its tail must be of its base's term, so none of those may have changed after the base.
 type floor struct{ term, listedFrom, heldFrom, index uint64 }
 
-// SetFar changes Config.IsFar and Config.IsFarNext.
-func (v *Voter) SetFar(isFar, isFarNext func(roster.Process) bool) {
-	v.cfg.IsFar, v.cfg.IsFarNext = isFar, isFarNext
-}
+// SetFar changes Config.IsFar.
+func (v *Voter) SetFar(isFar ...func(roster.Process) bool) { v.cfg.IsFar = isFar }
 
 // hearOfFarSite takes a leader's word on whether the rule applies, and on what a far voter has stored.
 func (n *node) hearOfFarSite(term, stored uint64, applies bool) {
@@ -60,28 +58,30 @@ func (n *node) hearOfFarSite(term, stored uint64, applies bool) {
 
 // farSlots goes by where each slot's voter runs now, which may not be its home.
 func (n *node) farSlots() (far [roster.MaxSlots]bool) {
-	for slot := 0; n.cfg.IsFar != nil && slot < n.Roster.Slots(); slot++ {
+	for slot := 0; len(n.cfg.IsFar) > 0 && slot < n.Roster.Slots(); slot++ {
 		voter := &n.Roster.Seats[slot].Voter
-		far[slot] = !voter.IsAbsent() && n.cfg.IsFar(voter.Process)
+		far[slot] = !voter.IsAbsent() && n.cfg.IsFar[0](voter.Process)
 	}
 	return far
 }
 
 // reviewFarSite must run before a leader first sends anything, since a follower that is told of no limit has none.
 func (l *leader) reviewFarSite() {
-	if l.cfg.IsFar == nil && !l.hasFarSite() {
+	if len(l.cfg.IsFar) == 0 && !l.hasFarSite() {
 		return
 	}
 	l.farVoters = l.farSlots()
-	l.hearOfFarSite(l.term, l.storedFar(), l.cfg.IsFar != nil && l.notes.needed())
+	l.hearOfFarSite(l.term, l.storedFar(), len(l.cfg.IsFar) > 0 && l.notes.needed())
 }
 
 // storedFar returns how far a base may go. While the third voter changes sites, each of them must have it.
-func (l *leader) storedFar() uint64 {
-	if l.cfg.IsFarNext != nil {
-		return min(l.storedBy(l.cfg.IsFar), l.storedBy(l.cfg.IsFarNext))
+func (l *leader) storedFar() (stored uint64) {
+	for i, isFar := range l.cfg.IsFar {
+		if by := l.storedBy(isFar); i == 0 || by < stored {
+			stored = by
+		}
 	}
-	return l.storedBy(l.cfg.IsFar)
+	return stored
 }
 
 // storedBy returns the most that any far member has stored which is to stay. A learner counts in place of a voter that is leaving.
@@ -91,7 +91,7 @@ func (l *leader) storedBy(isFar func(roster.Process) bool) (stored uint64) {
 		if h := &l.handoffs[slot]; h.leaving && seat.Learner.Exists() && h.generation == seat.Learner.Generation {
 			stays = seat.Learner
 		}
-		if isFar != nil && !stays.IsAbsent() && isFar(stays.Process) {
+		if !stays.IsAbsent() && isFar(stays.Process) {
 			stored = max(stored, l.match(l.Roster.Incarnation(stays)))
 		}
 	}

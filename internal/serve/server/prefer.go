@@ -15,14 +15,16 @@ type preferredBy struct {
 	layout    *fleet.Layout
 	ownership *keyspace.Ownership
 	seated    roster.BySlot[string]
+	seats     fleet.Occupants
 }
 
 // followPreference tells the voter who should lead and who is far, whenever fleet.toml, the voters' addresses or the group's hash slots have changed. It runs in each turn.
 func (s *server) followPreference() {
-	by := preferredBy{s.credentials.Layout(), s.holdings.ownership, s.preferredBy.seated}
+	by := preferredBy{s.credentials.Layout(), s.holdings.ownership, s.preferredBy.seated, s.preferredBy.seats}
 	if _, _, r := s.voter.Leadership(); r != nil {
 		for slot := range r.Slots() {
 			by.seated[slot] = r.Seats[slot].Voter.Addr
+			by.seats[slot] = [2]string{by.seated[slot], r.Seats[slot].Learner.Addr}
 		}
 	}
 	if by == s.preferredBy {
@@ -38,7 +40,7 @@ func (s *server) followPreference() {
 	if len(by.layout.KeyHomes) > 0 || by.layout.Crossing().Exists() {
 		s.voter.AllowRounds(mostRounds)
 	}
-	s.voter.SetFar(by.layout.FarSite(s.cfg.Group), by.layout.NextFarSite(s.cfg.Group))
+	s.voter.SetFar(by.layout.FarSites(s.cfg.Group, by.seats)...)
 	s.voter.SetPlaces(by.layout.RollCallPlaces(s.cfg.Group))
 	s.voter.Prefer(by.layout.LeadershipAt(s.cfg.Group, hashSlots, by.seated), by.layout.NearWitnesses(s.cfg.Group, s.zone()))
 }
