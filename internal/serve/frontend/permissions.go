@@ -63,7 +63,7 @@ var permissions = []struct {
 	{permission{users.Write, oneKey | keyAsValue}, "ALIAS.RESERVE LOOKUP.RESERVE"},
 	{permission{users.Write, oneKey | eachPart}, "SESSION.ATOMIC"}, // its anchor is the key of its ID
 
-	{permission{users.Read, oneKey}, "SESSION.TIMERS EVENTS.VERSION"},
+	{permission{users.Read, oneKey}, "SESSION.STAMP SESSION.TIMERS EVENTS.VERSION"},
 	{permission{users.Read, oneKey | filtered}, "EVENTS.READ"},
 	{permission{users.Read, filtered}, "OWNER.FENCES"},
 	{permission{users.Write, oneKey}, "SESSION.SCHEDULE EVENTS.NOTIFY EVENTS.ACK EVENTS.UNSUBSCRIBE"},

@@ -1,8 +1,10 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
 	"slices"
+	"strings"
 
 	"example.com/muster/internal/serve/replies"
 )
@@ -10,7 +12,8 @@ import (
 // One Redis server reads all the keys of an MGET or an EXISTS at one instant. Here each hash slot is read by itself, so on an
 // ordered connection they are read again and again, with their versions, as in gets.go. Keys that have the same versions
 // in two passes had them at the instant between. And if only one hash slot changes in three passes, the others had
-// their versions when the second pass read it. A key that is absent, or is no string, has no version, and so takes three.
+// their versions when the second pass read it. A key that is absent, or is no string, has no version, so its hash slot counts as
+// changing. If that makes two, the later passes also read stamps, which show that such a key has not been created in between.
 
 // mostSnapshots bounds the passes of one command.
 const mostSnapshots = 64
@@ -25,18 +28,22 @@ func (c *conn) readSnapshot(ctx context.Context, cmd *command, keys [][]byte, tu
 	var first, second map[int]*part
 	releaseSecond := func() {}
 	defer func() { releaseSecond() }()
+	stamped := false
 	for range mostSnapshots {
 		third := split(keys)
-		release := c.sendParts(ctx, cmd, third, turns, c.readVersions)
+		release := c.sendParts(ctx, cmd, third, turns, func(ctx context.Context, cmd *command, p *part) ([]byte, error) {
+			return c.readVersions(ctx, cmd, p, stamped)
+		})
 		reply, err := c.joinParts(cmd, third, len(keys))
 		switch {
-		case err != nil || reply == nil || isError(reply), second != nil && changed(second, third) == 0 && haveVersions(third):
+		case err != nil || reply == nil || isError(reply), second != nil && changing(second, third) == 0:
 			release()
 			return reply, err
-		case first != nil && changed(first, second, third) <= 1:
+		case first != nil && changing(first, second, third) <= 1:
 			release()
 			return c.joinParts(cmd, second, len(keys))
 		}
+		stamped = stamped || changing(third) > 1 || changing(second) > 0 && changing(second, third) > 1
 		releaseSecond()
 		for _, p := range second {
 			p.reply = nil
@@ -46,30 +53,33 @@ func (c *conn) readSnapshot(ctx context.Context, cmd *command, keys [][]byte, tu
 	return keepChanging, nil
 }
 
-// changed counts the hash slots whose versions are not the same in all of some passes.
-func changed(first map[int]*part, others ...map[int]*part) (count int) {
+// changing counts the hash slots that some passes do not show to have stayed the same.
+func changing(first map[int]*part, others ...map[int]*part) (count int) {
 	for hashSlot, p := range first {
-		if slices.ContainsFunc(others, func(other map[int]*part) bool { return !slices.Equal(other[hashSlot].versions, p.versions) }) {
+		differs := func(other map[int]*part) bool {
+			return !slices.Equal(other[hashSlot].versions, p.versions) || p.lacksVersion() && !slices.Equal(other[hashSlot].stamps, p.stamps)
+		}
+		if p.lacksVersion() && p.stamps == nil || slices.ContainsFunc(others, differs) {
 			count++
 		}
 	}
 	return count
 }
 
-func haveVersions(pass map[int]*part) bool {
-	for _, p := range pass {
-		if slices.Min(p.versions) <= absent {
-			return false
-		}
-	}
-	return true
-}
+func (p *part) lacksVersion() bool { return slices.Min(p.versions) <= absent }
 
-// readVersions returns a part's reply to the command, and sets its versions.
-func (c *conn) readVersions(ctx context.Context, cmd *command, p *part) ([]byte, error) {
-	reads := make([][][]byte, len(p.keys))
-	for i, key := range p.keys {
-		reads[i] = [][]byte{sessionGet, key}
+const unknownCommand = "ERR unknown command"
+
+var sessionStamp = []byte("SESSION.STAMP")
+
+// readVersions returns a part's reply to the command, and sets its versions, and its stamps if it is asked to.
+func (c *conn) readVersions(ctx context.Context, cmd *command, p *part, stamped bool) ([]byte, error) {
+	var reads [][][]byte
+	for _, key := range p.keys {
+		reads = append(reads, [][]byte{sessionGet, key})
+		if stamped {
+			reads = append(reads, [][]byte{sessionStamp, key})
+		}
 	}
 	reply, err := c.sendRead(ctx, func() ([]byte, error) {
 		if len(reads) > 1 {
@@ -78,12 +88,20 @@ func (c *conn) readVersions(ctx context.Context, cmd *command, p *part) ([]byte,
 		reply, err := c.server.cfg.Fleet.Read(ctx, reads[0])
 		return array(reply), err
 	})
-	if err != nil || isError(reply) {
+	if stamped && (bytes.HasPrefix(reply, []byte("-"+unknownCommand)) || err != nil && strings.Contains(err.Error(), unknownCommand)) {
+		p.stamps = []int64{0} // release 7 has none, and an upgrade must not stop these reads
+		return c.readVersions(ctx, cmd, p, false)
+	} else if err != nil || isError(reply) {
 		return reply, err
 	}
 	var values [][]byte
 	var present int64
 	for found := range replies.Elements(reply) {
+		if found[0] == ':' {
+			_, stamp, _ := replies.Header(found)
+			p.stamps = append(p.stamps, stamp)
+			continue
+		}
 		value, version := null, int64(notAString)
 		if !isError(found) {
 			value, version = valueAndVersion(found)

@@ -3,8 +3,6 @@ package proxy
 import (
 	"fmt"
 	"testing"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 func TestASplitReadGivesTheKeysOfOneInstant(t *testing.T) {
@@ -61,13 +59,37 @@ func TestASplitReadTakesAHashForAKeyWithNoValue(t *testing.T) {
 }
 
 // One of the keys exists at every instant: a writer creates each before it deletes the other, and each read comes while its own is absent.
-func TestOpenBugASplitReadOverlooksKeysThatComeAndGo(t *testing.T) {
+func TestASplitReadNoticesKeysThatComeAndGo(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		p := s.connect()
 		p.send("EXISTS a b")
-		for range 3 {
-			s.pass("a0 b0")
+		s.pass("a0 b0")
+		for stamp := range 3 {
+			s.absentWithStamp("a", 2*stamp)
+			s.absentWithStamp("b", 2*stamp+1)
+			p.expect("nothing")
 		}
-		openbug.Shows(s, p.next() == ":0", "it said that neither exists")
+		s.absentWithStamp("a", 4)
+		s.absentWithStamp("b", 5)
+		p.expect(":0")
+	})
+}
+
+func (s *stage) absentWithStamp(key string, stamp int) {
+	s.Helper()
+	s.answer(fmt.Sprintf("read SESSION.GET %s; SESSION.STAMP %[1]s", key), fmt.Sprintf("*2 *-1 :%d", stamp))
+}
+
+func TestASplitReadOfAbsentKeysWorksWithVotersThatHaveNoStamps(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p := s.connect()
+		p.send("EXISTS a b")
+		s.pass("a0 b0")
+		for range 2 {
+			s.answer("read SESSION.GET a; SESSION.STAMP a", "-ERR~unknown~command")
+			s.answer("SESSION.GET a", "*-1")
+			s.absentWithStamp("b", 1)
+		}
+		p.expect(":0")
 	})
 }

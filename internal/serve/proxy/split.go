@@ -21,6 +21,7 @@ type part struct {
 	reply     []byte
 	err       error
 	versions  []int64 // snapshot.go
+	stamps    []int64 // the same
 }
 
 var tooManyValues = failure("ERR the values take more than 16 MiB: ask for fewer keys")

@@ -105,6 +105,7 @@ func init() {
 		Get:              {perform: (*Store).getSession, subject: oneKey, weight: byHeirs},
 		Inspect:          {perform: (*Store).inspect, subject: oneKey, weight: byVerb},
 		Resolve:          {perform: (*Store).resolve, subject: oneKey, weight: byKeyAlone},
+		ReadStamp:        {perform: (*Store).readStamp, subject: oneKey, weight: byKeyAlone},
 		Count:            {perform: (*Store).count},
 		Arrival:          {perform: (*Store).moveStep},
 		Scan:             {perform: (*Store).scanSessions, subject: anchor, weight: byPage},

@@ -96,6 +96,7 @@ const MaxFloor = 1 << 62
 func (s *Store) setFloor(floor uint64) {
 	s.restoration.Floor = floor
 	s.RaiseCounter(floor)
+	s.births = nil
 	for hashSlot := range uint16(keyspace.HashSlots) {
 		s.raiseRevoked(hashSlot, floor)
 	}

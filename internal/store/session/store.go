@@ -54,6 +54,7 @@ type Store struct {
 	// reserving has those that the write in progress is to reserve. It is nil between ops.
 	reserving [][]byte
 
+	births         *births       // not replicated; see births.go
 	effort         [Chores]int64 // not replicated; see Effort
 	hiddenWork     int64         // not replicated; see HiddenWork
 	recordWork     int64         // not replicated; see ReplayWork
@@ -172,7 +173,7 @@ func (s *Store) save(e *entry, res *Result) Status {
 	status := s.put(&s.sessions, e)
 	if status == OK {
 		if !e.found {
-			s.absences.end(e.key)
+			s.noteBirth(e)
 		}
 		if !keepsDeadline { // which spares two cache misses
 			s.deadlines.set(e.row, e.deadline)

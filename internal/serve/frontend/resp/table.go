@@ -59,6 +59,7 @@ func Commands() map[string]*Command {
 	op("SESSION.CREATE", -4, "key owner value [TTL ms] [label]... [ID id]",
 		session.Create, parseCreate, replyWritten)
 	op("SESSION.GET", 2, "key", session.Get, parseKey, replySession)
+	op("SESSION.STAMP", 2, "key", session.ReadStamp, parseKey, replyInteger)
 	op("SESSION.UPDATE", -4, "key fence value [IFOWNER owner] [IFVERSION v] [TTL ms] [label]... [ID id]",
 		session.Update, parseUpdate, replyWritten)
 	op("SESSION.HANDOVER", -4, "key fence new-owner [IFOWNER owner] [IFVERSION v] [VALUE value] [TTL ms] [label]... [ID id]",
