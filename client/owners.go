@@ -41,6 +41,14 @@ const (
 // The error is ErrFenced if an heir or this process has itself been fenced, and otherwise
 // ErrUnknown if only part of the work was done.
 func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (handedOver int, err error) {
+	return c.Raw().FenceOwner(ctx, owner, how, func() {})
+}
+
+// FenceOwner is the client's. It calls shutOut, once or more, when every group has fenced the owner and only handovers are left.
+func (r Raw) FenceOwner(ctx context.Context, owner string, how Fencing, shutOut func()) (handedOver int, err error) {
+	c := r.client
+	var fenced sync.Map
+	isFree := func(a anchor) bool { _, is := fenced.Load(a); return !is }
 	options := []any{"PREFIX", how.Prefix, "TTL", milliseconds(cmp.Or(how.TTL, Forever))}
 	for _, heir := range how.Heirs {
 		options = append(options, "HEIR", heir)
@@ -58,6 +66,12 @@ func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (han
 			f := fieldsOf(reply, &err)
 			next := f.text()
 			count.Add(f.number())
+			if err == nil && cursor == "0" {
+				fenced.Store(a, true)
+				if !slices.ContainsFunc(*c.fleet.anchors.Load(), isFree) {
+					shutOut()
+				}
+			}
 			if err != nil || next == "0" {
 				return err
 			}

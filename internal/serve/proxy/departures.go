@@ -38,6 +38,8 @@ type departure struct {
 	// progressAt is when a connection that it was waiting for was last seen to get an answer.
 	progressAt atomic.Pointer[time.Time]
 	survey     survey
+	// bequest is set whether or not it has departed. See bequests.go.
+	bequest atomic.Pointer[bequest]
 }
 
 func (c *conn) hasDeparted() bool { return c.departure.ticket.Load() != 0 }
@@ -105,6 +107,8 @@ type precedence struct {
 	hashSlots []int
 	// onlyUnstarted leaves out the writes that have jobs.
 	onlyUnstarted bool
+	// passes, if set, is left out too.
+	passes *bequest
 }
 
 // precedenceIn is for a command that is being handled now.
@@ -127,8 +131,8 @@ func (q *departures) obstacle(p precedence) (*conn, <-chan struct{}) {
 		case d.ticket.Load() > p.upTo:
 		case !isClosed(d.survey.made):
 			return c, d.survey.made
-		case !d.survey.all.meets(p.hashSlots):
-		case d.survey.unstarted.meets(p.hashSlots) && !isClosed(d.allStarted):
+		case !p.meets(d, d.survey.all):
+		case p.meets(d, d.survey.unstarted) && !isClosed(d.allStarted):
 			return c, d.allStarted
 		case !p.onlyUnstarted:
 			if ended := c.jobs.openWrite(p.hashSlots); ended != nil {
@@ -137,6 +141,14 @@ func (q *departures) obstacle(p precedence) (*conn, <-chan struct{}) {
 		}
 	}
 	return nil, nil
+}
+
+// meets reports whether a command must wait for some of a departed connection's writes.
+func (p precedence) meets(d *departure, writes hashSlotSet) bool {
+	if p.passes != nil && p.passes == d.bequest.Load() {
+		writes.everywhere = false
+	}
+	return writes.meets(p.hashSlots)
 }
 
 func (q *departures) holdUp(p precedence) bool {
@@ -232,9 +244,13 @@ func (c *conn) queueBehindDeparted(r *request) (err error) {
 	if !q.holdUp(p) {
 		return nil
 	}
-	if first := (precedence{p.upTo, p.hashSlots, true}); q.holdUp(first) {
+	if first := (precedence{p.upTo, p.hashSlots, true, nil}); q.holdUp(first) {
 		ctx, done := c.untilOverdue(r.ctx, r.due, r.hashSlots)
-		c.holdUpReader(func() { err = c.awaitDeparted(ctx, first, r.writes) })
+		c.holdUpReader(func() {
+			first.passes = c.passBequest(ctx, r, first)
+			err = c.awaitDeparted(ctx, first, r.writes)
+		})
+		p.passes = first.passes
 		done()
 		c.makeUpForWait(r)
 	}

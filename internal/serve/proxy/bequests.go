@@ -1,0 +1,87 @@
+package proxy
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// The handovers of an OWNER.FENCE go at the pace of their consumers, whose own commands therefore must not wait for them all.
+// Once the owner is shut out of every group it can gain no session, so the rest of the work cannot touch a key that it does not own.
+// A command on such keys has the same effect before that rest as after it, and may pass.
+
+// A bequest is an OWNER.FENCE that has come that far, and has not ended.
+type bequest struct{ owner string }
+
+// bequestPause is the time between two looks at whether a command may pass.
+const bequestPause = 10 * time.Millisecond
+
+// passBequest waits until a request may pass a departed connection's OWNER.FENCE, and returns that. It returns nil once no such fence is in the way.
+func (c *conn) passBequest(ctx context.Context, r *request, p precedence) *bequest {
+	q := &c.server.departures
+	if r.mayStray || c.awaitDeparted(ctx, precedence{upTo: p.upTo}, r.writes) != nil { // for the surveys
+		return nil
+	}
+	for {
+		other, changed := q.obstacle(p)
+		if other == nil || !other.departure.survey.onlyFences {
+			return nil
+		}
+		if b := other.departure.bequest.Load(); b != nil && c.ownsNone(ctx, b.owner, r.possibleKeys()) {
+			return b
+		}
+		select {
+		case <-changed:
+		case <-time.After(bequestPause):
+		case <-ctx.Done():
+			return nil
+		case <-c.whole.Done():
+			return nil
+		}
+	}
+}
+
+// possibleKeys has every key that a request names, and perhaps some other words.
+func (r *request) possibleKeys() [][]byte {
+	keys := slices.Clone(r.routes)
+	for _, word := range slices.Concat(r.parts...) {
+		if len(word) <= session.MaxKey && slices.Contains(r.hashSlots, keyspace.HashSlot(word)) {
+			keys = append(keys, word)
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+// ownsNone reports whether the fleet says that none of some keys is a session of an owner's.
+func (c *conn) ownsNone(ctx context.Context, owner string, keys [][]byte) bool {
+	var mayOwn atomic.Bool
+	for some := range slices.Chunk(keys, window) {
+		var asking sync.WaitGroup
+		for _, key := range some {
+			asking.Go(func() {
+				reply, err := c.sendRead(ctx, func() ([]byte, error) { return c.server.cfg.Fleet.Read(ctx, [][]byte{sessionGet, key}) })
+				if err != nil || mayBeOwnedBy(owner, reply) {
+					mayOwn.Store(true)
+				}
+			})
+		}
+		asking.Wait()
+	}
+	return !mayOwn.Load()
+}
+
+// mayBeOwnedBy takes a reply to SESSION.GET.
+func mayBeOwnedBy(owner string, reply []byte) bool {
+	if isError(reply) {
+		return firstWord(reply) != "WRONGTYPE"
+	}
+	fields := elements(reply)
+	return len(fields) > 2 && slices.Equal(fields[2], bulk(owner))
+}

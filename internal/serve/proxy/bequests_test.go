@@ -1,0 +1,66 @@
+package proxy
+
+import (
+	"testing"
+	"time"
+)
+
+// hangUpInAFence leaves a take-over of the owner "old" in progress, and returns what says that it is shut out of every group.
+func (s *stage) hangUpInAFence(behind ...string) (shutOut func()) {
+	gone := s.connect()
+	gone.send(append([]string{"OWNER.FENCE - old HEIR new"}, behind...)...)
+	gone.hangUp()
+	s.expectCalls("OWNER.FENCE")
+	return func() {
+		s.server.departures.present()[0].departure.bequest.Store(&bequest{"old"})
+		time.Sleep(bequestPause)
+	}
+}
+
+const ownedByOld, ownedByNew = "*5 $1 v :1 $3 old :1 :-1", "*5 $1 v :2 $3 new :2 :-1"
+
+func TestACommandPassesAHungUpTakeOverThatCannotTouchItsKeys(t *testing.T) {
+	playAlone(t, func(s *stage) {
+		shutOut, heir := s.hangUpInAFence(), s.connect()
+		heir.send("SET a 1")
+		time.Sleep(bequestPause)
+		s.expectCalls("OWNER.FENCE")
+		shutOut()
+		s.answer("SESSION.GET a", ownedByOld)
+		time.Sleep(bequestPause)
+		s.expectCalls("OWNER.FENCE", "SESSION.GET a")
+		s.answer("SESSION.GET a", ownedByNew)
+		s.answer("once SET a 1", "+OK")
+		heir.expect("+OK")
+		s.answer("OWNER.FENCE", "+OK")
+	})
+}
+
+func TestATransactionWaitsUntilAHungUpTakeOverHasLeftAllItsKeys(t *testing.T) {
+	playAlone(t, func(s *stage) {
+		s.hangUpInAFence()()
+		s.connect().send("SESSION.ATOMIC {a} 3 SESSION.DELETE {a}1 7")
+		s.answer("SESSION.GET {a}", "*-1")
+		s.answer("SESSION.GET {a}1", ownedByOld)
+		s.expectCalls("OWNER.FENCE")
+		s.answer("OWNER.FENCE", "+OK")
+		s.answer("once SESSION.ATOMIC {a} 3 SESSION.DELETE {a}1 7", "*0")
+	})
+}
+
+func TestNoCommandPassesTheWritesBehindAHungUpTakeOver(t *testing.T) {
+	for behind, call := range map[string]string{"SET a 0": "once SET a 0", "OWNER.UNFENCE - old": "OWNER.UNFENCE"} {
+		playAlone(t, func(s *stage) {
+			s.hangUpInAFence(behind)()
+			s.connect().send("SET a 1")
+			if call != "OWNER.UNFENCE" {
+				s.answer("SESSION.GET a", "*-1")
+			}
+			s.expectCalls("OWNER.FENCE")
+			s.answer("OWNER.FENCE", "+OK")
+			s.expectCalls(call)
+			s.answer(call, "+OK")
+			s.answer("once SET a 1", "+OK")
+		})
+	}
+}
