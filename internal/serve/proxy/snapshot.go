@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"example.com/muster/internal/serve/replies"
 )
@@ -28,11 +29,11 @@ func (c *conn) readSnapshot(ctx context.Context, cmd *command, keys [][]byte, tu
 	var first, second map[int]*part
 	releaseSecond := func() {}
 	defer func() { releaseSecond() }()
-	stamped := false
+	var stamps stamping
 	for range mostSnapshots {
 		third := split(keys)
 		release := c.sendParts(ctx, cmd, third, turns, func(ctx context.Context, cmd *command, p *part) ([]byte, error) {
-			return c.readVersions(ctx, cmd, p, stamped)
+			return c.readVersions(ctx, cmd, p, &stamps)
 		})
 		reply, err := c.joinParts(cmd, third, len(keys))
 		switch {
@@ -43,7 +44,7 @@ func (c *conn) readSnapshot(ctx context.Context, cmd *command, keys [][]byte, tu
 			release()
 			return c.joinParts(cmd, second, len(keys))
 		}
-		stamped = stamped || changing(third) > 1 || changing(second) > 0 && changing(second, third) > 1
+		stamps.wanted = stamps.wanted || changing(third) > 1 || changing(second) > 0 && changing(second, third) > 1
 		releaseSecond()
 		for _, p := range second {
 			p.reply = nil
@@ -72,8 +73,18 @@ const unknownCommand = "ERR unknown command"
 
 var sessionStamp = []byte("SESSION.STAMP")
 
+// A stamping says whether one command's passes read stamps. Release 7 has none, and an upgrade must not stop these reads.
+type stamping struct {
+	wanted  bool
+	unknown atomic.Bool
+}
+
 // readVersions returns a part's reply to the command, and sets its versions, and its stamps if it is asked to.
-func (c *conn) readVersions(ctx context.Context, cmd *command, p *part, stamped bool) ([]byte, error) {
+func (c *conn) readVersions(ctx context.Context, cmd *command, p *part, stamps *stamping) ([]byte, error) {
+	stamped := stamps.wanted && !stamps.unknown.Load()
+	if stamps.wanted && !stamped {
+		p.stamps = []int64{-1}
+	}
 	var reads [][][]byte
 	for _, key := range p.keys {
 		reads = append(reads, [][]byte{sessionGet, key})
@@ -89,8 +100,8 @@ func (c *conn) readVersions(ctx context.Context, cmd *command, p *part, stamped 
 		return array(reply), err
 	})
 	if stamped && (bytes.HasPrefix(reply, []byte("-"+unknownCommand)) || err != nil && strings.Contains(err.Error(), unknownCommand)) {
-		p.stamps = []int64{0} // release 7 has none, and an upgrade must not stop these reads
-		return c.readVersions(ctx, cmd, p, false)
+		stamps.unknown.Store(true)
+		return c.readVersions(ctx, cmd, p, stamps)
 	} else if err != nil || isError(reply) {
 		return reply, err
 	}

@@ -85,11 +85,10 @@ func TestASplitReadOfAbsentKeysWorksWithVotersThatHaveNoStamps(t *testing.T) {
 		p := s.connect()
 		p.send("EXISTS a b")
 		s.pass("a0 b0")
-		for range 2 {
-			s.answer("read SESSION.GET a; SESSION.STAMP a", "-ERR~unknown~command")
-			s.answer("SESSION.GET a", "*-1")
-			s.absentWithStamp("b", 1)
-		}
+		s.answer("read SESSION.GET a; SESSION.STAMP a", "-ERR~unknown~command")
+		s.answer("read SESSION.GET b; SESSION.STAMP b", "-ERR~unknown~command")
+		s.pass("a0 b0")
+		s.pass("a0 b0")
 		p.expect(":0")
 	})
 }
