@@ -42,8 +42,11 @@ func TestATransactionWaitsUntilAHungUpTakeOverHasLeftAllItsKeys(t *testing.T) {
 		s.connect().send("SESSION.ATOMIC {a} 3 SESSION.DELETE {a}1 7")
 		s.answer("SESSION.GET {a}", "*-1")
 		s.answer("SESSION.GET {a}1", ownedByOld)
-		s.expectCalls("OWNER.FENCE")
+		time.Sleep(bequestPause)
+		s.expectCalls("OWNER.FENCE", "SESSION.GET {a}", "SESSION.GET {a}1")
 		s.answer("OWNER.FENCE", "+OK")
+		s.answer("SESSION.GET {a}", "*-1")
+		s.answer("SESSION.GET {a}1", ownedByNew)
 		s.answer("once SESSION.ATOMIC {a} 3 SESSION.DELETE {a}1 7", "*0")
 	})
 }
