@@ -346,3 +346,37 @@ func TestARepairVoidsOldTokensThoughNoSessionCarriesAnAlias(t *testing.T) {
 		t.Errorf("[alias] a token from before the repair gets %q", reply)
 	}
 }
+
+func TestARepairMarksTheSchemaOfANudsfRecordThatLosesItsUniqueValue(t *testing.T) {
+	t.Parallel()
+	f := &contestedFleet{movingFleet: &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: 2}), t: t}}
+	f.voters = f.Boot()
+	const storage = "udsf:realm/storage/"
+	tags, id := keyspace.Even(2).Tags(), 0
+	schema := func() string { return fmt.Sprint(storage, "meta-schemas/", id) }
+	for keyspace.Even(2).OwnerOfKey([]byte(schema())) != 1 {
+		id++
+	}
+	sessions := client.Bytes(f.dial())
+	put := func(key string, options ...client.Option) {
+		_, _, err := sessions.Put(t.Context(), key, nil, options...)
+		must(t, err)
+	}
+	f.ended, f.live = storage+"records/{"+tags[0]+"}", storage+"records/{"+tags[1]+"}"
+	unique := []client.Option{client.Alias(storage + "unique/{" + tags[1] + "}"), client.AddTag("schema", fmt.Sprint(id))}
+	put(schema())
+	put(f.ended, unique...)
+	rollBack := f.snapshot(0)
+	_, err := sessions.Remove(t.Context(), f.ended)
+	must(t, err)
+	put(f.live, unique...)
+	f.Await("a rollback would be noticed", func() error { return health.AwaitNoted(t.Context(), admin.NewClient(f.Config), 0) })
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+	f.recoverWithoutRepair(0)
+	out := f.repair()
+	marked, err := client.Bytes(f.dial()).Get(t.Context(), schema())
+	if err != nil || marked.Tags["contested"] == "" {
+		t.Errorf("[alias] the schema has the tags %v, with error %v, after:\n%s", marked.Tags, err, out)
+	}
+}

@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	gateways "example.com/muster/internal/serve/udsf"
 	"example.com/muster/internal/serve/udsf/record"
 )
 
@@ -65,18 +65,24 @@ func TestASurvivorRacesItsNewSchema(t *testing.T) {
 }
 
 // The test takes the alias as the repair does.
-func TestOpenBugARecordThatARepairHasStrippedLeavesItsUniqueValueFree(t *testing.T) {
+func TestARecordThatARepairHasStrippedKeepsItsUniqueValue(t *testing.T) {
 	g, sessions := calmStage(t), behind(t)
 	const meta = `{"schemaId":"ue","tags":{"ip":["a"]}}`
-	g.must(201, "PUT meta-schemas/ue", document(`{"schemaId":"ue","metaTags":[{"tagName":"ip","keyType":"UNIQUE_KEY"}]}`))
+	schema := document(`{"schemaId":"ue","metaTags":[{"tagName":"ip","keyType":"UNIQUE_KEY"}]}`)
+	g.must(201, "PUT meta-schemas/ue", schema)
 	g.must(201, "PUT records/1", mixed(meta))
 	first, err := sessions.Get(t.Context(), g.key("records/1"))
 	must(t, err)
+	must(t, gateways.MarkContested(t.Context(), rigtest.Dial(t, client.Options{Addrs: calmFleet().Config.Voters[0]}), first.Info, first.Aliases[0]))
 	_, err = sessions.Patch(t.Context(), first.Key, 0, client.Unalias(first.Aliases[0]))
 	must(t, err)
-	got, err := g.try(t.Context(), "PUT records/2", mixed(meta))
-	must(t, err)
-	openbug.Shows(t, got.status != 409, "a second record with the value got %d", got.status)
+	g.must(409, "PUT records/2", mixed(meta))
+	g.must(204, "PUT meta-schemas/ue", schema)
+	g.must(409, "PUT records/2", mixed(meta))
+	g.must(201, "PUT records/3", mixed(`{"schemaId":"ue","tags":{"ip":["b"]}}`))
+	g.must(204, "PUT records/1", mixed(meta))
+	g.must(204, "DELETE records/1", nothing)
+	g.must(201, "PUT records/2", mixed(meta))
 }
 
 // After a restore, the subscription is put back with a later version than its record has, as a rollback of the record's group leaves it.

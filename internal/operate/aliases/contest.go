@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf"
 )
 
 // Of two sessions that carry one alias, at least one had given it up, and has come back. A repair takes the alias only
@@ -154,6 +155,9 @@ func (r *Repair) tryToTake(ctx context.Context, alias, loser, keeper string, byO
 		if err := r.rewrite(ctx, kept); err != nil {
 			return err
 		}
+	}
+	if err := udsf.MarkContested(ctx, r.Client, lost.Info, alias); err != nil {
+		return err
 	}
 	err = r.rewrite(ctx, lost, client.Unalias(alias))
 	if err == nil {

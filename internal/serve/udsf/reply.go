@@ -73,7 +73,7 @@ func problemOf(err error) *sbi.Problem {
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return sbi.Problemf(http.StatusServiceUnavailable, "", "nothing was changed: %v", err)
 	case errors.Is(err, client.ErrAliasTaken):
-		return sbi.Problemf(http.StatusConflict, "", "another resource of this schema has that value of a UNIQUE_KEY")
+		return errValueTaken
 	case hasTooManyLabels(err):
 		return sbi.Problemf(http.StatusRequestEntityTooLarge, "", "the tags are too many or too long: each lookup or UNIQUE_KEY counts twice")
 	case errors.Is(err, client.ErrFull):

@@ -24,6 +24,7 @@ type schema struct {
 		Sort     bool   `json:"sort"` // every tag's index is sorted anyway
 		Required bool   `json:"presence"`
 	} `json:"metaTags"`
+	contested bool // see contested.go
 }
 
 const uniqueKey = "UNIQUE_KEY"
@@ -46,7 +47,7 @@ func (s *schema) addsUniqueKeyTo(other *schema) bool {
 
 // schema reads one that a gateway has checked and stored.
 func (it *item) schema() *schema {
-	s := new(schema)
+	s := &schema{contested: it.isContested()}
 	_ = sbi.Unmarshal(it.Meta.Data, s)
 	return s
 }
@@ -65,6 +66,9 @@ func putSchema(q *request) error {
 	}
 	o, err := q.modify(schemas, func(old *item) (change, error) {
 		c, err := change{Record: record.New(q.stamp, q.body)}, q.check("schema", old.view())
+		if old.isContested() {
+			c.options = append(c.options, client.Tag(contestedTag, "true"))
+		}
 		if err == nil && old != nil && s.addsUniqueKeyTo(old.schema()) { // its users would have no aliases for that
 			err = q.checkSchemaUnused(old)
 		} else if err == nil && old == nil && s.addsUniqueKeyTo(new(schema)) {
@@ -153,7 +157,10 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 	} else if c.aliases != nil {
 		c.options = append(c.options, client.AddTag(schemaTag, hasUniqueKeys))
 	}
-	return c, nil
+	if s.contested {
+		err = q.checkValuesAreFree(k, s, tags)
+	}
+	return c, err
 }
 
 // schemaFor reads the schema that the item in the request's path is to have. An item may have outlived

@@ -1,0 +1,66 @@
+package udsf
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/record"
+	"example.com/muster/internal/serve/udsf/sbi"
+)
+
+// After a lossy recovery two items may have one unique value, and the repair of aliases takes the alias from one of them. That one
+// still has the value, so a free alias no longer shows a free value. The repair therefore marks the schema first, and
+// a write under a marked schema also searches for each value that it takes. Every such write reads its schema anyway.
+
+// contestedTag is that mark. It lasts until the schema is deleted.
+const contestedTag = "contested"
+
+// MarkContested must succeed before an alias is taken from a session. It does nothing unless the alias holds a unique value of an item.
+func MarkContested(ctx context.Context, fleet *client.Client, loser client.Info, alias string) error {
+	at := strings.LastIndex(alias, "/"+uniquePath)
+	if !strings.HasPrefix(alias, keyPrefix) || at < 0 {
+		return nil
+	}
+	s := &storage{prefix: alias[:at+1]}
+	for _, id := range loser.TagValues(schemaTag) {
+		if id == hasUniqueKeys {
+			continue
+		}
+		_, err := client.Bytes(fleet).Patch(ctx, s.key(schemas, id), 0, client.Tag(contestedTag, "true"))
+		if err != nil && !errors.Is(err, client.ErrNotFound) { // checkSurvivors guards a schema that is stored again
+			return err
+		}
+	}
+	return nil
+}
+
+func (it *item) isContested() bool { return it != nil && it.Tags[contestedTag] != "" }
+
+// checkValuesAreFree refuses a unique value that the item in the request's path lacks, and another item has.
+func (q *request) checkValuesAreFree(k kind, s *schema, tags record.Tags) error {
+	own, err := q.load(q.ctx, k, q.id)
+	if err != nil {
+		return err
+	}
+	for _, tag := range s.Tags {
+		stored, _ := q.tagName(k, tag.Name)
+		for _, value := range tags[tag.Name] {
+			if tag.KeyType != uniqueKey || own != nil && slices.Contains(own.TagValues(schemaTag), s.ID) && slices.Contains(own.TagValues(stored), value) {
+				continue
+			}
+			taken, err := q.hasAny(q.ctx, k.path, client.And(client.Equal(stored, value), client.Equal(schemaTag, s.ID)))
+			if taken {
+				return errValueTaken
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+var errValueTaken = sbi.Problemf(http.StatusConflict, "", "another resource of this schema has that value of a UNIQUE_KEY")
