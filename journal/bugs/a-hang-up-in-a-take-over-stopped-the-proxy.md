@@ -11,7 +11,11 @@ The tester's consumer now misses none, and the `GET` takes 0.9 s, which is the t
 
 **Cost.** A survey no longer stops at the first write that goes everywhere.
 
-**What is left.** The circle still closes if the consumer's program waits for another command through that proxy before it acknowledges, such as a write to a session that it has inherited.
-It also closes if a subscription whose program has hung up is waiting behind the take-over. Letting those commands pass would break their order with the fence.
+**A consumer that wrote before it acknowledged** still closed the circle: it missed 7,355 of 24,000 handovers, and a `GET` took 20 s.
+Once the owner is shut out of every group it can gain no session, so the rest of the take-over cannot touch a key that it does not own. A command now reads its keys' owners, and passes if none is that one. It also passes a repeat of the same fence, if the proxy has one database.
+The consumer then misses none, and the `GET` takes under 0.1 s. That costs one more read for each key, and only while such a fence is in the way.
+To let every command pass was not chosen: a program that hung up and came back would have found its sessions with their old owner.
 
-**Tests.** `proxy.TestAConsumerDoesNotWaitForATakeOverWhoseProgramHasHungUp` fails without the fix. `proxy.TestAConsumerWaitsForASubscriptionBehindAnotherWriteThatGoesEverywhere` has the wait that remains.
+**What is left.** The circle closes if another write that goes everywhere has been hung up on too, or if the consumer reserves or looks up an alias. The proxy cannot tell which keys those reach.
+
+**Tests.** `proxy.TestACommandPassesAHungUpTakeOverThatCannotTouchItsKeys` and those after it. `proxy.TestAConsumerDoesNotWaitForATakeOverWhoseProgramHasHungUp` fails without the fix. `proxy.TestAConsumerWaitsForASubscriptionBehindAnotherWriteThatGoesEverywhere` has the wait that remains.

@@ -3,6 +3,7 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,24 @@ import (
 // A command on such keys has the same effect before that rest as after it, and may pass.
 
 // A bequest is an OWNER.FENCE that has come that far, and has not ended.
-type bequest struct{ owner string }
+type bequest struct{ owner, arguments string }
+
+func argumentsOf(args [][]byte) string { return fmt.Sprintf("%q", args) }
+
+// isOf reports whether it is a departed connection's only write that goes everywhere. A repeat that waits for it is as good.
+func (b *bequest) isOf(d *departure) bool {
+	return b != nil && d.survey.fence != "" && (b == d.bequest.Load() || d.survey.hasOneDatabase && b.arguments == d.survey.fence)
+}
+
+// bequest returns that of the departed connection whose turn it is, or nil.
+func (q *departures) bequest() *bequest {
+	for _, c := range q.present() {
+		if b := c.departure.bequest.Load(); b != nil {
+			return b
+		}
+	}
+	return nil
+}
 
 // bequestPause is the time between two looks at whether a command may pass.
 const bequestPause = 10 * time.Millisecond
@@ -30,10 +48,12 @@ func (c *conn) passBequest(ctx context.Context, r *request, p precedence) *beque
 	}
 	for {
 		other, changed := q.obstacle(p)
-		if other == nil || !other.departure.survey.onlyFences {
+		if other == nil || other.departure.survey.fence == "" {
 			return nil
 		}
-		if b := other.departure.bequest.Load(); b != nil && c.ownsNone(ctx, b.owner, r.possibleKeys()) {
+		passing := p
+		passing.passes = q.bequest()
+		if b := passing.passes; b != nil && !q.holdUp(passing) && c.ownsNone(ctx, b.owner, r.possibleKeys()) {
 			return b
 		}
 		select {

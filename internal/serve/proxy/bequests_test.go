@@ -1,8 +1,11 @@
 package proxy
 
 import (
+	"bytes"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 // hangUpInAFence leaves a take-over of the owner "old" in progress, and returns what says that it is shut out of every group.
@@ -12,7 +15,7 @@ func (s *stage) hangUpInAFence(behind ...string) (shutOut func()) {
 	gone.hangUp()
 	s.expectCalls("OWNER.FENCE")
 	return func() {
-		s.server.departures.present()[0].departure.bequest.Store(&bequest{"old"})
+		s.server.departures.present()[0].departure.bequest.Store(&bequest{"old", argumentsOf(bytes.Fields([]byte("- old HEIR new")))})
 		time.Sleep(bequestPause)
 	}
 }
@@ -56,9 +59,7 @@ func TestNoCommandPassesTheWritesBehindAHungUpTakeOver(t *testing.T) {
 		playAlone(t, func(s *stage) {
 			s.hangUpInAFence(behind)()
 			s.connect().send("SET a 1")
-			if call != "OWNER.UNFENCE" {
-				s.answer("SESSION.GET a", "*-1")
-			}
+			time.Sleep(bequestPause)
 			s.expectCalls("OWNER.FENCE")
 			s.answer("OWNER.FENCE", "+OK")
 			s.expectCalls(call)
@@ -66,4 +67,37 @@ func TestNoCommandPassesTheWritesBehindAHungUpTakeOver(t *testing.T) {
 			s.answer("once SET a 1", "+OK")
 		})
 	}
+}
+
+// passesBoth reports whether a write is applied while a take-over is in progress, and a second waits whose program has hung up too.
+func passesBoth(s *stage, second string) bool {
+	s.hangUpInAFence()()
+	gone := s.connect()
+	gone.send(second)
+	gone.hangUp()
+	s.connect().send("SET a 1")
+	time.Sleep(bequestPause)
+	passes := s.server.departures.bequest().isOf(&s.server.departures.present()[1].departure)
+	if passes {
+		s.answer("SESSION.GET a", "*-1")
+		s.answer("once SET a 1", "+OK")
+	}
+	s.expectCalls("OWNER.FENCE")
+	s.answer("OWNER.FENCE", "+OK")
+	s.answer("OWNER.FENCE", "+OK")
+	return passes
+}
+
+func TestACommandPassesTheHungUpRepeatOfATakeOverToo(t *testing.T) {
+	playAlone(t, func(s *stage) {
+		if !passesBoth(s, "OWNER.FENCE - old HEIR new") {
+			s.Error("the write waited")
+		}
+	})
+}
+
+func TestOpenBugACommandWaitsForATakeOverThatHasAnotherBehindIt(t *testing.T) {
+	playAlone(t, func(s *stage) {
+		openbug.Shows(s, !passesBoth(s, "OWNER.FENCE - another HEIR new"), "the write waited for all the handovers")
+	})
 }

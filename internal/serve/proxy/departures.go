@@ -145,7 +145,7 @@ func (q *departures) obstacle(p precedence) (*conn, <-chan struct{}) {
 
 // meets reports whether a command must wait for some of a departed connection's writes.
 func (p precedence) meets(d *departure, writes hashSlotSet) bool {
-	if p.passes != nil && p.passes == d.bequest.Load() {
+	if p.passes.isOf(d) {
 		writes.everywhere = false
 	}
 	return writes.meets(p.hashSlots)

@@ -10,11 +10,12 @@ import (
 // It needs no answer from the fleet: the reader makes it at the end of the input, or the intake does if it gets there first.
 type survey struct {
 	once sync.Once
-	made chan struct{} // is closed once the next three are set
+	made chan struct{} // is closed once the next four are set
 	// unstarted has the writes that had no jobs yet, and all has the others too.
 	unstarted, all hashSlotSet
-	// onlyFences means that just one of them goes everywhere, which is an OWNER.FENCE.
-	onlyFences bool
+	// fence has the arguments of an OWNER.FENCE, if no other of them goes everywhere. hasOneDatabase means that those say all.
+	fence          string
+	hasOneDatabase bool
 
 	// The rest is where the command that the reader is handling begins. mu also guards the input's buffer.
 	mu          sync.Mutex
@@ -67,8 +68,10 @@ func (c *conn) surveyInput() {
 		if cmd.rules&changesConsumer != 0 {
 			s.unstarted.add(subscriptions)
 		}
-		if cmd.rules&everyHashSlot != 0 {
-			s.onlyFences = cmd.Name == "OWNER.FENCE" && !s.unstarted.everywhere
+		if cmd.Name == "OWNER.FENCE" && !s.unstarted.everywhere {
+			s.fence, s.hasOneDatabase = argumentsOf(words[1:]), len(c.server.cfg.Databases) == 1
+		} else if cmd.rules&everyHashSlot != 0 {
+			s.fence = ""
 		}
 		for _, prefix := range c.server.cfg.Databases {
 			_, prefixed := cmd.appendOwn(nil, nil, prefix, words)
