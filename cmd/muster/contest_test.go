@@ -374,7 +374,7 @@ func TestARepairMarksTheSchemaOfANudsfRecordThatLosesItsUniqueValue(t *testing.T
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
 	f.recoverWithoutRepair(0)
-	out := f.repair()
+	out := f.repair("--group", "0")
 	marked, err := client.Bytes(f.dial()).Get(t.Context(), schema())
 	if err != nil || marked.Tags["contested"] == "" {
 		t.Errorf("[alias] the schema has the tags %v, with error %v, after:\n%s", marked.Tags, err, out)
