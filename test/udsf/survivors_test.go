@@ -13,7 +13,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	gateways "example.com/muster/internal/serve/udsf"
+	"example.com/muster/internal/operate/aliases"
 	"example.com/muster/internal/serve/udsf/record"
 )
 
@@ -73,7 +73,7 @@ func TestARecordThatARepairHasStrippedKeepsItsUniqueValue(t *testing.T) {
 	g.must(201, "PUT records/1", mixed(meta))
 	first, err := sessions.Get(t.Context(), g.key("records/1"))
 	must(t, err)
-	must(t, gateways.MarkContested(t.Context(), rigtest.Dial(t, client.Options{Addrs: calmFleet().Config.Voters[0]}), first.Info, first.Aliases[0]))
+	must(t, aliases.MarkContested(t.Context(), rigtest.Dial(t, client.Options{Addrs: calmFleet().Config.Voters[0]}), first.Info, first.Aliases[0]))
 	_, err = sessions.Patch(t.Context(), first.Key, 0, client.Unalias(first.Aliases[0]))
 	must(t, err)
 	g.must(409, "PUT records/2", mixed(meta))

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/serve/udsf"
 )
 
 // Of two sessions that carry one alias, at least one had given it up, and has come back. A repair takes the alias only
@@ -156,7 +155,7 @@ func (r *Repair) tryToTake(ctx context.Context, alias, loser, keeper string, byO
 			return err
 		}
 	}
-	if err := udsf.MarkContested(ctx, r.Client, lost.Info, alias); err != nil {
+	if err := MarkContested(ctx, r.Client, lost.Info, alias); err != nil {
 		return err
 	}
 	err = r.rewrite(ctx, lost, client.Unalias(alias))

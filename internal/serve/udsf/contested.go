@@ -1,13 +1,11 @@
 package udsf
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"slices"
-	"strings"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/udsfnames"
 	"example.com/muster/internal/serve/udsf/record"
 	"example.com/muster/internal/serve/udsf/sbi"
 )
@@ -17,26 +15,7 @@ import (
 // a write under a marked schema also searches for each value that it takes. Every such write reads its schema anyway.
 
 // contestedTag is that mark. It lasts until the schema is deleted.
-const contestedTag = "contested"
-
-// MarkContested must succeed before an alias is taken from a session. It does nothing unless the alias holds a unique value of an item.
-func MarkContested(ctx context.Context, fleet *client.Client, loser client.Info, alias string) error {
-	at := strings.LastIndex(alias, "/"+uniquePath)
-	if !strings.HasPrefix(alias, keyPrefix) || at < 0 {
-		return nil
-	}
-	s := &storage{prefix: alias[:at+1]}
-	for _, id := range loser.TagValues(schemaTag) {
-		if id == hasUniqueKeys {
-			continue
-		}
-		_, err := client.Bytes(fleet).Patch(ctx, s.key(schemas, id), 0, client.Tag(contestedTag, "true"))
-		if err != nil && !errors.Is(err, client.ErrNotFound) { // checkSurvivors guards a schema that is stored again
-			return err
-		}
-	}
-	return nil
-}
+const contestedTag = udsfnames.ContestedTag
 
 func (it *item) isContested() bool { return it != nil && it.Tags[contestedTag] != "" }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/udsfnames"
 	"example.com/muster/internal/serve/udsf/record"
 )
 
@@ -20,7 +21,7 @@ var (
 	records       = kind{"records/", "record"}
 	timers        = kind{"timers/", "timer"}
 	subscriptions = kind{"subs-to-notify/", "subscription"}
-	schemas       = kind{"meta-schemas/", "schema"}
+	schemas       = kind{udsfnames.SchemasPath, "schema"}
 )
 
 // tracesPath has the sessions that are no resources, and expire with no notice.
@@ -34,8 +35,7 @@ type item struct {
 	size int // of its stored form, if it was read
 }
 
-// key escapes the ID, so that braces in it make no hash tag.
-func (s *storage) key(k kind, id string) string { return s.prefix + k.path + url.PathEscape(id) }
+func (s *storage) key(k kind, id string) string { return udsfnames.Key(s.prefix, k.path, id) }
 
 func idOf(key string) string {
 	id, _ := url.PathUnescape(key[strings.LastIndexByte(key, '/')+1:])
@@ -106,10 +106,10 @@ func (k kind) get(q *request) error {
 
 // The gateway's own tags. The names of a caller's are kept apart from them by tagName.
 const (
-	schemaTag  = "schema"  // of a record or a timer
-	lastTag    = "last"    // when a timer fires for the last time
-	etagTag    = "etag"    // the version of the last write by a caller, if the gateway has made one since
-	watchesTag = "watches" // after the storage's prefix: a lookup of subscriptions by record
+	schemaTag  = udsfnames.SchemaTag // of a record or a timer
+	lastTag    = "last"              // when a timer fires for the last time
+	etagTag    = "etag"              // the version of the last write by a caller, if the gateway has made one since
+	watchesTag = "watches"           // after the storage's prefix: a lookup of subscriptions by record
 )
 
 // tagName returns the stored name of a caller's tag. That of a lookup must begin with the user's prefix.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/udsfnames"
 	"example.com/muster/internal/serve/udsf/record"
 	"example.com/muster/internal/serve/udsf/sbi"
 )
@@ -180,7 +181,7 @@ func (q *request) schemaFor(k kind, id string) (_ *schema, survivor *item, _ err
 }
 
 const (
-	uniquePath = "unique/"
+	uniquePath = udsfnames.UniquePath
 	// hasUniqueKeys is a further value of the schema tag, which no ID can be. It says that the item's aliases are in force.
 	hasUniqueKeys = " "
 )

@@ -11,11 +11,11 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/udsfnames"
 	"example.com/muster/internal/serve/udsf/outbox"
 )
 
-// keyPrefix begins every key, alias, lookup and consumer's name, so it is the only prefix that the gateway's user needs.
-const keyPrefix = "udsf:"
+const keyPrefix = udsfnames.KeyPrefix
 
 var (
 	defaultLookups = []string{"guti", "supi"}

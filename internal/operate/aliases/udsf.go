@@ -1,0 +1,27 @@
+package aliases
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/config/udsfnames"
+)
+
+// MarkContested must succeed before an alias is taken from a session. If that is a Nudsf item which has
+// a unique value by it, this marks its schema, so that the gateways no longer take a free alias for a free value.
+func MarkContested(ctx context.Context, fleet *client.Client, loser client.Info, alias string) error {
+	at := strings.LastIndex(alias, "/"+udsfnames.UniquePath)
+	if !strings.HasPrefix(alias, udsfnames.KeyPrefix) || at < 0 {
+		return nil
+	}
+	for _, id := range loser.TagValues(udsfnames.SchemaTag) {
+		key := udsfnames.Key(alias[:at+1], udsfnames.SchemasPath, id)
+		_, err := client.Bytes(fleet).Patch(ctx, key, 0, client.Tag(udsfnames.ContestedTag, "true"))
+		if err != nil && !errors.Is(err, client.ErrNotFound) { // a gateway checks the items before it stores a lost schema again
+			return err
+		}
+	}
+	return nil
+}
