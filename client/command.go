@@ -10,22 +10,23 @@ type command struct {
 
 // add appends words, each a string, a []byte or an integer.
 func (c *command) add(words ...any) {
+	var digits [20]byte
+	body := c.body
 	for _, word := range words {
-		var digits [20]byte
 		switch word := word.(type) {
 		case string:
-			c.body = appendBulk(c.body, word)
+			body = appendBulk(body, word)
 		case []byte:
-			c.body = appendBulk(c.body, word)
+			body = appendBulk(body, word)
 		case int64:
-			c.body = appendBulk(c.body, strconv.AppendInt(digits[:0], word, 10))
+			body = appendBulk(body, strconv.AppendInt(digits[:0], word, 10))
 		case int:
-			c.body = appendBulk(c.body, strconv.AppendInt(digits[:0], int64(word), 10))
+			body = appendBulk(body, strconv.AppendInt(digits[:0], int64(word), 10))
 		default:
 			panic("muster: a command has a word of an unknown type")
 		}
 	}
-	c.words += len(words)
+	c.words, c.body = c.words+len(words), body
 }
 
 func (c *command) appendTo(buf []byte) []byte {
