@@ -53,7 +53,7 @@ These are means of three pairs. The kernel and TLS alone take 1.5 µs, and makin
 The library's largest parts are look-ups and creates (0.7), parsing each reply once to frame it and again to decode it (0.3), ten atomic operations (0.2), and the clock (0.1). No source line has more than 1.1% of the process.
 
 **The tail does not show at this size.** One whole group of the carrier, with its 1,125,000 sessions and 16 clients, had a p99 of 7.1 ms against the floor, and two groups of 500,000 had 4.4.
-The collector ran every 12 s, and marked for 7 to 33 ms. Its pauses were under 0.1 ms, except twice, at 2.4 and 3.5 ms, when other processes crowded the cores.
+The collector ran every 12 s, and marked for 7 to 33 ms. Its pauses were about 0.1 ms, but two took 2.4 and 3.5 ms.
 So we guess that the 14 to 20 ms come from threads that wait for a core, or from the floor itself. We could not test that on four cores.
 
 ## What gained nothing
