@@ -185,6 +185,7 @@ and for [each series of runs](runs).
 - [whole-carrier](whole-carrier.md): The whole carrier, with witnesses
 
 ## The Go client
+- [a-client-of-fewer-instructions](a-client-of-fewer-instructions.md): A client of fewer instructions
 - [client-backlog](client-backlog.md): Old calls take only a leader's spare time
 - [client-backoff](client-backoff.md): How the Go client backs off
 - [client-batches](client-batches.md): One packet each way for each round
