@@ -22,10 +22,10 @@ type Step struct {
 func Refusal(err error) Step { return Step{Take: func() error { return err }} }
 
 const (
-	// batchBytes of the log make one task, which takes a few milliseconds.
-	batchBytes = 256 << 10
+	// batchBytes of the log make one task, which takes a millisecond or two.
+	batchBytes = 128 << 10
 	// A batch stops preparing steps ahead of its turn once they hold preparedBytes. That bounds the memory, however well a log has compressed.
-	preparedBytes = 2 << 20
+	preparedBytes = 4 << 20
 	// batchesAhead keeps three cores preparing while one takes steps.
 	batchesAhead = 6
 )
