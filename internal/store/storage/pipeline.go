@@ -1,6 +1,9 @@
 package storage
 
-import "cmp"
+import (
+	"cmp"
+	"sync/atomic"
+)
 
 // A Sink is given a log's chunks and records, as [Dir.Read] gives them. Its methods do the work on each that needs nothing
 // from the ones before, such as checking and decompressing. They are called on any goroutine, in any order, and may overlap everything.
@@ -30,7 +33,8 @@ const (
 	batchesAhead = 6
 )
 
-// A pipeline has a sink prepare several batches at once. Each batch then waits for the one before, and takes its steps.
+// A pipeline has a sink prepare several batches at once. A batch's steps are taken by the task that has prepared them, or by the
+// one that has taken those before, whichever comes later. So while preparation keeps ahead, one core takes them all, with its cache warm.
 type pipeline struct {
 	sink  Sink
 	start func(task func()) (wait func())
@@ -44,13 +48,25 @@ type batch struct {
 	items  []func() Step
 	memory []byte // of the chunks
 	bytes  int
+	steps  []Step // of its first items
+	next   *batch
 
-	wait func()
-	err  error // its own or an earlier batch's, once wait has returned
+	// awaited counts down from two: its own preparation, and the steps of the batch before.
+	awaited atomic.Int32
+	done    chan struct{}
+	err     error // its own or an earlier batch's, once it is done
+}
+
+func newBatch() *batch {
+	b := &batch{done: make(chan struct{})}
+	b.awaited.Store(2)
+	return b
 }
 
 func newPipeline(sink Sink, start func(func()) func()) *pipeline {
-	return &pipeline{sink: sink, start: start, gathered: &batch{}}
+	first := newBatch()
+	first.awaited.Add(-1)
+	return &pipeline{sink: sink, start: start, gathered: first}
 }
 
 // addChunk and addRecord report an error some time after it has happened.
@@ -80,36 +96,41 @@ func (p *pipeline) add(prepare func() Step, bytes int) error {
 }
 
 func (p *pipeline) startGathered() {
-	b, before := p.gathered, &batch{wait: func() {}, err: p.err}
-	if n := len(p.running); n > 0 {
-		before = p.running[n-1]
-	}
-	b.wait = p.start(func() { b.run(before) })
-	p.gathered, p.running = &batch{}, append(p.running, b)
+	b := p.gathered
+	b.next = newBatch()
+	p.gathered, p.running = b.next, append(p.running, b)
+	p.start(func() {
+		b.prepare()
+		for ; b.awaited.Add(-1) == 0; b = b.next {
+			b.take()
+		}
+	})
 	if len(p.running) > batchesAhead {
 		p.gathered.memory = p.awaitOldest().memory[:0]
 	}
 }
 
-func (b *batch) run(before *batch) {
-	var steps []Step
-	for held := 0; held < preparedBytes && len(steps) < len(b.items); held += steps[len(steps)-1].Bytes {
-		steps = append(steps, b.items[len(steps)]())
+func (b *batch) prepare() {
+	for held := 0; held < preparedBytes && len(b.steps) < len(b.items); held += b.steps[len(b.steps)-1].Bytes {
+		b.steps = append(b.steps, b.items[len(b.steps)]())
 	}
-	before.wait()
-	b.err = before.err
+}
+
+func (b *batch) take() {
 	for i := 0; i < len(b.items) && b.err == nil; i++ {
-		if i == len(steps) {
-			steps = append(steps, b.items[i]())
+		if i == len(b.steps) {
+			b.steps = append(b.steps, b.items[i]())
 		}
-		b.err, steps[i] = steps[i].Take(), Step{}
+		b.err, b.steps[i] = b.steps[i].Take(), Step{}
 	}
+	b.next.err = b.err
+	close(b.done)
 }
 
 func (p *pipeline) awaitOldest() *batch {
 	b := p.running[0]
-	b.wait()
-	p.running[0], p.running, p.err = nil, p.running[1:], cmp.Or(p.err, b.err)
+	<-b.done
+	p.running[0], p.running, p.err = nil, p.running[1:], b.err
 	return b
 }
 
