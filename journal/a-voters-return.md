@@ -67,5 +67,5 @@ Emptying the cache before the first scan would be simpler, but would throw away 
 - **Replay.** These logs had no snapshot, and by our estimate a create takes four times as long to replay as to load. The store's own work is four fifths of that, with no hot spot. We guessed that decompressing each entry twice mattered, but it is 5%.
   Earlier or more checkpoints would shorten it, but the carrier's disk has no room for them. A voter that has kept its log does now bound its compression by that log's size; it used to let the next log grow three times as long.
 - **A rebuild writes its snapshot only after it has all of it,** and encodes it again. Writing the chunks as they come should save most of 5 s.
-- The 1.3 s between a claim and the Raft node, seen only when the restart followed the kill at once, is not explained.
+- The 1.3 s between a claim and the Raft node, seen only when the restart followed the kill at once, was [explained later](bugs/a-long-load-slowed-the-claims-after-it.md).
 - The longest gaps of a rolling restart, 25 to 50 ms, were at no handover. Three of five came as voters claimed their slots or kept their logs. A resize was not looked into.
