@@ -35,6 +35,7 @@ and for [each series of runs](runs).
 
 ## Failovers and restarts
 - [a-large-death](a-large-death.md): Noticing a large process's death
+- [a-start-on-several-cores](a-start-on-several-cores.md): A start uses several cores, and one still applies the log
 - [a-voters-return](a-voters-return.md): Where a voter's return takes its time
 - [catch-up](catch-up.md): A leader rations what it sends to a voter that is behind
 - [dead-learners](dead-learners.md): A learner that dies
