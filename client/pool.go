@@ -31,12 +31,38 @@ func (c *Client) Pool(name string) Pool { return Pool{c, name} }
 // Create makes the pool, unless it exists just so. The error is ErrExists if it has another range or quarantine.
 // first and last are both integers, IPv4 addresses, or IPv6 prefixes of one length. A value that
 // has been given up goes to no other session for at least the quarantine.
+//
+// A new pool of addresses needs every group. It gets ErrRejected while some are still reserved under a pool that has since been changed or deleted.
 func (p Pool) Create(ctx context.Context, first, last string, quarantine time.Duration) error {
 	if quarantine < 0 {
 		return fmt.Errorf("%w: a quarantine cannot be negative", ErrRejected)
 	}
+	if err := p.client.Raw().CheckRange(ctx, p.name, first, last); err != nil {
+		return err
+	}
 	_, err := p.client.do(ctx, lasting, "POOL.CREATE", p.name, first, last, "QUARANTINE", milliseconds(quarantine), "ID", rand.Text())
 	return err
+}
+
+// CheckRange is the check that [Pool.Create] makes first. It passes a pool that exists.
+func (r Raw) CheckRange(ctx context.Context, pool, first, last string) error {
+	if !strings.ContainsAny(first, ".:") {
+		return nil
+	}
+	c := r.client
+	if exists, err := numberOf(c.do(ctx, harmless, "EXISTS", pool)); err != nil || exists > 0 {
+		return err
+	}
+	return c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+		strays, err := numberOf(c.doAnchored(ctx, harmless, "POOL.STRAYS", a.key, pool, first, last))
+		if strays > 0 {
+			return fmt.Errorf("%w: %d addresses of this range are still reserved under a pool that has been changed or deleted: "+
+				"end their sessions, and try again a minute later", ErrRejected, strays)
+		} else if err != nil && strings.Contains(err.Error(), "ERR unknown command") { // release 7
+			return nil
+		}
+		return err
+	})
 }
 
 // Info returns how many values the pool has, and how many could be taken now. The error is ErrNotFound if there is no such pool.

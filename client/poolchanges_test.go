@@ -81,3 +81,25 @@ func TestATransactionPassesAValueOnByTheOptionOfItsTake(t *testing.T) {
 		t.Errorf("a value that was taken for another key gives %v", err)
 	}
 }
+
+// Each run has addresses of its own, since it leaves strays.
+func TestANewPoolIsRefusedTheAddressesThatAnotherHasLeftReserved(t *testing.T) {
+	t.Parallel()
+	c, ctx, name := connect(), t.Context(), rand.Text()
+	defer c.Close()
+	address := func(n int) string { return fmt.Sprintf("fd00:%x:%x:%d::/64", name[:2], name[2:4], n) }
+	first := c.Pool(name)
+	require.NoError(t, first.Create(ctx, address(1), address(9), 0))
+	taken := must(first.Take(ctx, name+"a"))
+	must(client.Bytes(c).Create(ctx, taken.Key, "smf", nil, taken.Option()))
+	must(c.Raw().Write(ctx, [][]byte{[]byte("DEL"), []byte(name)}))
+	require.NoError(t, first.Create(ctx, address(5), address(9), 0))
+	for i := range 8 { // in any group
+		if err := c.Pool(fmt.Sprint(name, i)).Create(ctx, address(1), address(4), 0); !errors.Is(err, client.ErrRejected) {
+			t.Fatalf("a pool with %s gives %v", taken.Value, err)
+		}
+	}
+	require.NoError(t, c.Pool(name+"rest").Create(ctx, address(2), address(4), 0))
+	must(c.Raw().Write(ctx, [][]byte{[]byte("DEL"), []byte(name)}))
+	require.NoError(t, first.Create(ctx, address(1), address(1), 0))
+}

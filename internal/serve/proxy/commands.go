@@ -159,7 +159,7 @@ func (cmd *command) isPlain(words [][]byte) bool {
 	switch {
 	case cmd.Traits&(resp.AllKeys|resp.KeysAndValues) != 0:
 		return len(words) == 1+cmd.KeyStep()
-	case cmd.Name == "SESSION.LOOKUP", cmd.Name == "LOOKUP.RESERVE":
+	case cmd.Name == "SESSION.LOOKUP", cmd.Name == "LOOKUP.RESERVE", cmd.Name == "POOL.CREATE":
 		return false
 	}
 	return !cmd.isSession() || !slices.ContainsFunc(words[2:], isReserve)

@@ -34,6 +34,8 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	switch v := reach.reserving; {
 	case cmd.Name == "SESSION.LOOKUP":
 		send, r.mayStray = lookUpIn(c.prefix()), true
+	case cmd.Name == "POOL.CREATE":
+		send, r.mayStray = (*conn).createPool, true
 	case cmd.Name == "LOOKUP.RESERVE": // it can have no link, since its ID is not kept under its first word
 	case v != nil:
 		v.oneHashSlot, send, r.mayStray = len(r.hashSlots) == 1, v.send, len(v.aliases) > 0

@@ -177,6 +177,8 @@ func (s *stage) LossOfAliases(ctx context.Context, _ string, aliases ...string) 
 	return err
 }
 
+func (s *stage) CheckRange(ctx context.Context, pool, first, last string) error { return nil }
+
 func (s *stage) LossOfLookup(ctx context.Context, value string) error {
 	return s.LossOfAliases(ctx, "", value)
 }

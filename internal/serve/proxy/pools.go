@@ -10,6 +10,19 @@ import (
 	"example.com/muster/client"
 )
 
+// createPool makes the Go client's check first.
+func (c *conn) createPool(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
+	refusal, err := asReply(c.sendRead(ctx, func() ([]byte, error) {
+		return nil, c.server.cfg.Fleet.CheckRange(ctx, string(words[1]), string(words[2]), string(words[3]))
+	}))
+	if refusal != nil || err != nil {
+		return refusal, err
+	} else if !c.maySend() {
+		return nil, errAbandoned
+	}
+	return c.send(ctx, cmd, words)
+}
+
 // POOL.READY is the Go client's KeepReady. A reservation names its session, so the proxy chooses the key.
 
 // It keeps readyValues for each of up to maxSupplies pools and prefixes, until they have not been asked for in idleTime.

@@ -75,6 +75,7 @@ func init() {
 
 		CreatePool:   {perform: (*Store).createPool, check: (*Op).checkCreatePool, level: PoolsLevel, subject: oneKey, traits: adds},
 		TakeFromPool: {perform: (*Store).takeFromPool, check: (*Op).checkTake, level: PoolsLevel, subject: oneKey, traits: adds},
+		CountStrays:  {perform: (*Store).countStrays, subject: anchor, weight: byPage},
 		ReadPool:     {perform: (*Store).readPool, subject: oneKey},
 
 		Subscribe:   {perform: (*Store).subscribe, level: 1, subject: anchor, traits: limited},

@@ -156,7 +156,7 @@ func (rs *recoveries) bars(op *Op) bool {
 		return false
 	}
 	return op.Kind == Resolve || op.Kind == Lookup || op.Kind == Reserve || op.Kind == Revoke || !op.Kind.Writes() && op.Labels.Count(Alias) > 0 ||
-		op.Kind == Atomic && op.inherits() || op.Kind == TakeFromPool || op.Kind == ReadPool
+		op.Kind == Atomic && op.inherits() || op.Kind == TakeFromPool || op.Kind == ReadPool || op.Kind == CountStrays
 }
 
 // repairsPastFencesLevel is the feature level from which the repair can take an alias from a session whose owner is fenced.

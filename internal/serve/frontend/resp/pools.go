@@ -32,6 +32,11 @@ func parseCreatePool(c *Call, op *session.Op) {
 	}
 }
 
+func parseStrays(c *Call, op *session.Op) {
+	c.anchor()
+	parseCreatePool(c, op)
+}
+
 func parseTake(c *Call, op *session.Op) {
 	parsePool(c, op)
 	op.Value = c.Key()

@@ -92,6 +92,7 @@ func Commands() map[string]*Command {
 	// pools.go
 	op("POOL.CREATE", -4, "pool first last [QUARANTINE ms] [ID id]", session.CreatePool, parseCreatePool, replyPoolCreated)
 	op("POOL.TAKE", -3, "pool key [ID id]", session.TakeFromPool, parseTake, replyTaken)
+	op("POOL.STRAYS", 5, "anchor pool first last", session.CountStrays, parseStrays, replyInteger)
 	op("POOL.INFO", 2, "pool", session.ReadPool, parsePool, replyPoolInfo)
 
 	// expired.go
