@@ -17,7 +17,8 @@ func TestReadyValuesEndWithTheirPool(t *testing.T) {
 	c, ctx, name := connect(), t.Context(), rand.Text()
 	defer c.Close()
 	pool, sessions := c.Pool(name), client.Bytes(c)
-	require.NoError(t, pool.Create(ctx, "10.0.0.1", "10.0.0.100", 0))
+	old := fmt.Sprintf("%d.%d.%d.", name[0], name[1], name[2]) // which no other pool has, since this one leaves strays
+	require.NoError(t, pool.Create(ctx, old+"1", old+"100", 0))
 	carried, unused := must(pool.Take(ctx, name+"a")), must(pool.Take(ctx, name+"b"))
 	stamp := must(sessions.Create(ctx, carried.Key, "smf", nil, carried.Option()))
 	ready := pool.KeepReady(ctx, 4, rand.Text)
@@ -40,7 +41,7 @@ func TestReadyValuesEndWithTheirPool(t *testing.T) {
 	if _, err := sessions.Create(ctx, name+"c", "smf", nil, unused.Option()); !errors.Is(err, client.ErrAliasTaken) {
 		t.Errorf("a value that was taken earlier gives %v", err)
 	}
-	if _, err := sessions.Create(ctx, name+"c", "smf", nil, client.Alias(pool.Alias("10.0.0.99"))); !errors.Is(err, client.ErrRejected) {
+	if _, err := sessions.Create(ctx, name+"c", "smf", nil, client.Alias(pool.Alias(old+"99"))); !errors.Is(err, client.ErrRejected) {
 		t.Errorf("a chosen value gives %v", err)
 	}
 }

@@ -18,5 +18,7 @@ The mark is a label, so snapshots, parcels and backups carry it with no new item
 
 **Cost.** Five bytes for each such session. An heir that names no owner gets `FENCED`, and so does Go's `As("")`: the example's timers now write for the owner in the event.
 A fenced owner that names nobody can still hand a session to a third owner, since that looks just like the third's own take-over.
+No stored state can tell them apart. The two send the same bytes to the same store, perhaps over one connection of a proxy, and release 7 documents the second as right.
+A new word by which a take-over names its sender could be demanded. But then every program of release 7 that does name itself would fail in its second failover, for the sake of those that do not. That was not built.
 
 **Tests.** `session.TestASessionFromAFencedOwnerTakesOnlyNamedWrites`, `session.TestASessionFromAFencedOwnerStaysSoInAMoveOrARestore`, `sim.TestAFencedOwnerCannotWriteWithItsHeirsFence`.

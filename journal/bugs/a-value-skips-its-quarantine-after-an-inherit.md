@@ -13,4 +13,13 @@
 **Cost.** A subscriber with a fixed address, who comes back under the same key, waits out the quarantine too. Such addresses belong in a pool that has none.
 Until the sweep has begun the quarantine, the key that took the value can still renew its reservation, since that looks just like the retry of a write.
 
+Four ways to close that were worked out on paper, and none was built.
+
+| way | why it fails |
+|---|---|
+| refuse renewals in a pool with a quarantine | any sweep may revoke a waiting token. Its writer must then renew, or a chosen address would go into quarantine unused |
+| the heir's end revokes the token | a renewal gives a newer one |
+| the sweeper renames the reservation after the heir | an heir that ends before the next sweep leaves the window as it is |
+| the sessions' group keeps a mark until the revocation | a renewal between the sweeper's read and its release outlives the mark. To keep the mark longer, that group must learn of the release, which is a third step for every alias |
+
 **Test.** `session.TestAQuarantineKeepsOutTheKeyThatTookTheValue`.

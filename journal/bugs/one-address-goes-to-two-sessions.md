@@ -19,4 +19,15 @@ The repair after a recovery is exempt, and a session keeps what it carries. A cl
 **Cost.** One search for the mark in each alias that is reserved, and one look-up of the pool if it is there. An ordinary alias can no longer contain `@pool:`.
 A value that was taken before the change stays usable until it is swept, like one that a session carries. Another process's ready values last for up to five seconds.
 
-**Tests.** `session.TestOnlyAPoolsPresentValuesCanBeReserved`, `session.TestAValueThatItsPoolHasLostIsNotRenewed`, `client.TestReadyValuesEndWithTheirPool`.
+**A second pool could still give such a value,** or one that a session had kept. Voiding the first pool's tokens would not have helped, since the write may come just before that. So the second pool is what must wait.
+The Go client and the proxy now ask every group for `POOL.STRAYS` before they create a pool of addresses, and refuse while there are any. A lost value can never be reserved again, so an answer of none stays true. On real processes a value that was taken and never used held its range for 15 s.
+
+| option | why not |
+|---|---|
+| the new pool's group checks | the first pool is as a rule in another group, and a voter asks no other while it handles a command |
+| refuse `DEL` of a pool that has reservations | that is the documented way to change one |
+| count integers too | pools of TEIDs and of SEIDs rightly share a range, and deleting one would block the other |
+
+That leaves integers, and programs that send `POOL.CREATE` straight to a voter. It costs every group's answer for a new pool. Two overlapping pools that are both deleted keep each other from being created again until their sessions end.
+
+**Tests.** `client.TestANewPoolIsRefusedTheAddressesThatAnotherHasLeftReserved`, `session.TestOnlyAPoolsPresentValuesCanBeReserved`, `session.TestAValueThatItsPoolHasLostIsNotRenewed`, `client.TestReadyValuesEndWithTheirPool`.

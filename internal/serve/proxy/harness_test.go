@@ -177,7 +177,12 @@ func (s *stage) LossOfAliases(ctx context.Context, _ string, aliases ...string) 
 	return err
 }
 
-func (s *stage) CheckRange(ctx context.Context, pool, first, last string) error { return nil }
+func (s *stage) CheckRange(ctx context.Context, pool, first, last string) (err error) {
+	if strings.Contains(first, ".") {
+		_, err = s.take(ctx, "check "+pool)
+	}
+	return err
+}
 
 func (s *stage) LossOfLookup(ctx context.Context, value string) error {
 	return s.LossOfAliases(ctx, "", value)
