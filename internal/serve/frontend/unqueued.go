@@ -16,6 +16,9 @@ import (
 const (
 	// These are in intervals. The rise is slow, so that the queue with which a small excess begins hardly counts.
 	risesOver, fallsOver = 128, 32
+	// Small rounds cost more for each command. So a voter keeps up to usualTimes its usual queue, or
+	// the load that it was carrying near its limit would now be an overload too.
+	usualTimes = 3
 	// Cuts on purpose lose the work of a few answers' time, so they are rare.
 	remeasureAfter = 4 * time.Second
 )
@@ -33,6 +36,8 @@ type samples [3]sample
 type unqueued struct {
 	time       time.Duration
 	measuredAt time.Duration
+	// usual is from before an overload, or zero once that has measured the time.
+	usual sample
 	// remeasuring asks for cuts, whatever the goal.
 	remeasuring bool
 	// beforeCut is from before the halving that is under way, or zero.
@@ -42,17 +47,32 @@ type unqueued struct {
 // goal is how long a request should take in an overload.
 func (u *unqueued) goal() time.Duration { return 2*u.time + allowedQueue }
 
-// noteUsual takes an interval in which there was room, outside an overload. A stall counts for little.
-func (u *unqueued) noteUsual(now, took time.Duration) {
-	switch {
-	case u.measuredAt == 0:
-		u.time = took
-	case took < u.time:
-		u.time -= (u.time - took) / fallsOver
-	default:
-		u.time += min(took-u.time, u.time+time.Millisecond) / risesOver
+// headroom returns by what factor more could have been in flight, in an overload. Under one it asks for a cut.
+func (u *unqueued) headroom(s sample) float64 {
+	took := float64(s.took + 1)
+	usual := min(float64(u.usual.took)/took, float64(u.usual.ahead)/float64(s.ahead+1))
+	return max(float64(u.goal())/took, usualTimes*usual)
+}
+
+// noteUsual takes an interval in which there was room, outside an overload.
+func (u *unqueued) noteUsual(now, quickest time.Duration, s sample) {
+	if u.measuredAt == 0 {
+		u.time = quickest
 	}
-	*u = unqueued{time: u.time, measuredAt: now}
+	if u.usual.took == 0 {
+		u.usual.took = u.time
+	}
+	*u = unqueued{time: toward(u.time, quickest), measuredAt: now, usual: sample{
+		took: toward(u.usual.took, s.took), ahead: u.usual.ahead + (s.ahead-u.usual.ahead)/risesOver,
+	}}
+}
+
+// toward moves an average by one interval. A stall counts for little.
+func toward(average, took time.Duration) time.Duration {
+	if took < average {
+		return average - (average-took)/fallsOver
+	}
+	return average + min(took-average, average+time.Millisecond)/risesOver
 }
 
 // noteOverloaded takes an interval of an overload. It reports whether it has measured the time afresh. The last cut has then gone too far.
@@ -65,7 +85,7 @@ func (u *unqueued) noteOverloaded(now time.Duration, latest samples) (measured b
 	halved := budget <= before.budget/2
 	inVain := halved && quickest.took > before.took*3/4 && typical.ahead < before.ahead*3/4
 	switch {
-	case !u.remeasuring && quickest.took <= u.goal():
+	case !u.remeasuring && u.headroom(quickest) >= 1:
 		u.beforeCut = sample{}
 	case inVain, budget <= leastBudget, typical.took <= allowedQueue:
 		*u = unqueued{time: typical.took, measuredAt: now}

@@ -3,6 +3,8 @@ package frontend
 import (
 	"testing"
 	"time"
+
+	"example.com/muster/internal/config/priority"
 )
 
 const ms = time.Millisecond
@@ -127,5 +129,30 @@ func TestADistantVoterCarriesAsMuchAsANearOne(t *testing.T) {
 	s.run(time.Second)
 	if got := all(crowd); refused+got.refused > 0 || got.longest > s.round+10*ms {
 		t.Errorf("%d were refused at first, and then %v", refused, got)
+	}
+}
+
+// Near a voter's limit, most answers take far longer than the quickest, and a smaller budget lowers its rate.
+func TestAnOverloadedVoterKeepsTheQueueThatItUsuallyHad(t *testing.T) {
+	const carried = 4 << 20
+	l, now := load{budget: inFlightBudget, full: inFlightBudget}, time.Duration(0)
+	interval := func(inFlight int, lacks bool) {
+		now += loadInterval
+		for _, took := range []time.Duration{2 * ms, 40 * ms * time.Duration(inFlight) / carried} {
+			l.noteAnswer(now, &burst{submitted: now - took, budget: l.budget, ahead: inFlight}, inFlight)
+		}
+		if lacks {
+			l.noteLack(1)
+		}
+		l.review(now, true, func() int { return 1 << 20 })
+	}
+	for range 1000 {
+		interval(carried, false)
+	}
+	for range 200 {
+		interval(l.budget/3, true)
+	}
+	if room := l.budget / 8 * eighths[priority.New] / 3; !l.overloaded || l.budget > l.full/2 || room < carried {
+		t.Errorf("with a budget of %d, a user's new sessions have room for %d", l.budget, room)
 	}
 }
