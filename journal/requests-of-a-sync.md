@@ -1,8 +1,8 @@
 # The requests of a sync
 <!-- topic: speed -->
 
-**Chosen:** a fresh segment of a large log is allocated in one piece, so a sync is three requests to the disk, and not 3.4. A scrub does not read ahead, and voters scrub at different times.
-**The carrier still misses 15 ms at 400,000 commands a second.** Three is the least that `fdatasync` makes on this file system, and even with no syncs the write p99 was 15.
+**Chosen:** a fresh segment of a large log is allocated in one piece, so a sync is three requests to the disk, and not 3.4. That shortens a sync, but a write by less than the noise. A scrub does not read ahead, and voters scrub at different times.
+**The carrier still misses 15 ms at 400,000 commands a second.** Three is the least that `fdatasync` makes on this file system, and even with no syncs the write p99 was 14 to 19.
 
 ## The problem
 
@@ -59,8 +59,14 @@ At 400,000 it saves a tenth of the requests, and 0.2 ms of a sync, which hardly 
 | windows, in turn | before | allocated |
 |---|---|---|
 | 2 s | 18.4/95, 16.1/42, 16.6/61, 16.3/33 | 13.9/31, 13.5/24, 14.8/31, 13.2/25 |
+| a sync, and device writes a second | 1.8; 22,000 | 1.2; 21,000, for 14% more syncs |
+| 5 s, on another machine | 17.8/41, 15.4/37, 17.5/40 | 15.7/41, 16.5/52, 22/61 |
+| a sync, and device writes a second | 1.8; 25,000 | 1.5; 21,000 |
 
-The first window of all also had the witnesses' first, fresh segments.
+**So the saving in requests and in a sync's time repeats, but the gain in a write's time did not.** It is kept for the first, since it is one call for each segment.
+The very first window also had the witnesses' first, fresh segments.
+
+As a check, a file was allocated and appended to, and its loop device copied after the last sync. After `e2fsck` the copy had every byte, with a journal and without.
 
 ## The scrub
 
@@ -90,10 +96,15 @@ Windows of 1.3 s at 400,000, six of each, in turn. The host stole 0.2 to 1.2 cor
 | no spare follower in a witness | 11.3, 10.8, 10.8, 10.9 | 1.4 | 23,000 | no gain |
 | a witness's rounds always overlap | 10.8, 11.4, 11.3, 10.7 | 1.5 | 26,000 | no gain |
 | a round waits for no earlier one's syncs | 12.7, 12.0, 10.7, 10.2 | 1.4 | 26,000 | no gain |
-| rounds every 6 ms | 10.9, 10.5, 10.4, 10.3 | 1.1 | 22,000 | |
+| rounds every 6 ms | 10.9, 10.5, 10.4, 10.3 | 1.1 | 22,000 | no gain in six more windows |
 
-A thread that may preempt others while it syncs, by a short time slice or by real-time priority, waited half as long for a core. The device's queue grew by as much: 11.5 to 12.9 against 11.7, on a restless host.
+A thread that has a short time slice while it syncs waited half as long for a core, but longer for the device. With that, or with real-time priority, the median was 11.5 to 12.9 against 11.7, in the calm windows of a restless host.
 With each voter's inodes in a block of their own, a sync wrote 1.69 such blocks in place of 1.43, since voters that share one often write it for each other. The host was too busy to time that.
+
+A leader that syncs on another thread, always or only while an earlier round is unanswered, seemed to gain 0.7 at 400,000. In a second sitting the latter had 10.0 to 11.1 against 10.0 to 10.9. Delayed batches of 64 KiB gained nothing certain at 800,000.
+
+**A lead: hedge later.** At 800,000 one round in twenty-five is overdue, goes to all four followers, and has them ranked again. With a least delay of 20 ms in place of 6, the median was lower in 11 of 12 pairs of windows: 16.9 against 20.4 in the middle.
+But together with the leader's sync on another thread it was 20 again, and at 400,000 it changed nothing. A stalled follower would also delay a round by that much. So it was left. We did not find whether the extra syncs or the ranking do the harm.
 
 **The first guess was wrong:** that the disk's queue is most of the median. With no syncs at all, which is unsafe, writes took 7.4/15 on a calm host, against about 9.7/18.5.
 
