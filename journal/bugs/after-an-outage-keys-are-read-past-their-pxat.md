@@ -11,6 +11,6 @@ That date is in a snapshot, since writes depend on it. It never falls while it i
 
 **Not chosen.** To hold all requests until the backlog has gone would lengthen an outage by 20 s for each million keys.
 
-**Cost.** One comparison for each look-up. `DBSIZE` still counts such keys until their timers have fired.
+**Cost.** One comparison for each look-up. [Moves, backups and `DBSIZE`](a-move-brings-back-a-key-past-its-date.md) were missed at first.
 
 **Test.** `session.TestASessionIsGoneFromItsDateThoughItsTimerHasYetToFire`. The tester's script passes.

@@ -156,6 +156,7 @@ type Export struct {
 	Births   writeid.Spans
 
 	now      time.Duration
+	owedUpTo time.Duration
 	ofGroup  []Item
 	sessions *tableSnapshot
 	replies  replyQueue
@@ -166,9 +167,9 @@ type Export struct {
 	parcels   []exportedParcel
 }
 
-// Export is as cheap as [Store.View].
+// Export is as cheap as [Store.View], unless timers are overdue.
 func (s *Store) Export() *Export {
-	e := &Export{Counter: s.counter, Sessions: s.Len(), Level: s.Level(), now: s.now, sessions: s.sessions.snapshot()}
+	e := &Export{Counter: s.counter, Sessions: s.liveSessions(), Level: s.Level(), now: s.now, owedUpTo: s.timers.owedUpTo, sessions: s.sessions.snapshot()}
 	e.DatesIDs, e.Births = s.horizon.kept, s.allBirths()
 	e.ofGroup = s.groupItems()
 	return e
@@ -204,8 +205,8 @@ func (e *Export) Next(buf []byte) []byte {
 			break
 		}
 		r.parse(encoded)
-		if r.expired(e.now) {
-			continue // with no time left, it would pass for one that never expires
+		if r.endedBy(e.now, e.owedUpTo) {
+			continue // a read may have found it absent, so it must not come back
 		}
 		if !e.isPartial || e.served[keyspace.HashSlot(r.key)] {
 			buf = r.appendItem(buf, r.labels.stoppedAt(e.now), max(r.deadline-e.now, 0))

@@ -58,8 +58,38 @@ func (s *Session) TimeLeft(date func() time.Duration) time.Duration {
 // date that was logged, and a session that one of them is to expire counts as gone, just as if its TTL had passed.
 
 // hasEnded reports whether a session's time is over on either clock.
-func (s *Store) hasEnded(r *record) bool {
-	return r.expired(s.now) || s.timers.owedUpTo != 0 && r.labels.expiryDate() <= s.timers.owedUpTo
+func (s *Store) hasEnded(r *record) bool { return r.endedBy(s.now, s.timers.owedUpTo) }
+
+// endedBy is hasEnded at some log time, and some date that is owed.
+func (r *record) endedBy(now, owedUpTo time.Duration) bool {
+	return r.expired(now) || owedUpTo != 0 && r.labels.expiryDate() <= owedUpTo
+}
+
+// end expires a session that has ended by some log time. If it is by its date, its earlier timers fire first.
+func (s *Store) end(p row, r *record, now time.Duration) {
+	if !r.expired(now) {
+		s.fire(p, r, true, s.timers.owedUpTo)
+	}
+	s.expire(p)
+}
+
+// liveSessions is Len without those that have ended by their dates. It looks at each overdue timer.
+func (s *Store) liveSessions() int { return s.Len() - s.endedByDate(0) }
+
+// endedByDate counts the sessions that only the owed date hides, at and below entry i of the absolute timers.
+func (s *Store) endedByDate(i int) (ended int) {
+	clock := &s.timers.absolute
+	if s.timers.owedUpTo == 0 || i >= clock.len() || clock.entries.at(i).at > s.timers.owedUpTo {
+		return 0
+	}
+	var r record
+	if r.parse(s.sessions.at(clock.entries.at(i).row)) && !r.expired(s.now) && s.hasEnded(&r) {
+		ended++
+	}
+	for child := range heapWidth {
+		ended += s.endedByDate(heapWidth*i + 1 + child)
+	}
+	return ended
 }
 
 // expiryDate returns the earliest date at which a timer expires the session, or one that never comes.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,6 +102,35 @@ func TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot(t *testing.T) {
 	deliver(t, m, &source, &target, func(**Store) {})
 	if arrived := target.sessions.len() + target.feed.events.len; source.feed.events.len != overdue || arrived != frozen {
 		t.Errorf("[expiry] %d sessions expired in the source, and %d arrived", source.feed.events.len, arrived)
+	}
+}
+
+func TestASessionPastItsDateIsNotCountedCopiedOrMoved(t *testing.T) {
+	const ended = 20000 // more than one date fires
+	source, target, m := newestStore(), newestStore(), lowerHalf()
+	source.Advance(time.Second)
+	do(source, Op{Kind: Subscribe, Key: []byte("charging")})
+	for i := range ended {
+		do(source, Op{Kind: Set, Key: fmt.Appendf(nil, "{b}ended%d", i), TTL: time.Hour, Cursor: uint64(time.Hour)})
+	}
+	do(source, Op{Kind: Set, Key: []byte("{b}later"), TTL: time.Hour, Cursor: uint64(3 * time.Hour)})
+	do(source, Op{Kind: Patch, Key: []byte("{b}later"), Labels: withTimer(nil, "warning", Schedule{Absolute: true, Due: 2 * time.Hour})})
+	do(source, *DateOp(2 * time.Hour))
+	if source.sessions.len() < ended/2 {
+		t.Fatalf("only %d are left", source.sessions.len())
+	}
+	if n := do(source, Op{Kind: Count}).N; n != 1 {
+		t.Errorf("%d sessions are counted", n)
+	}
+	export := source.Export()
+	if piece := string(export.Next(nil)); export.Sessions != 1 || strings.Contains(piece, "ended") || !strings.Contains(piece, "later") {
+		t.Errorf("an export counts %d sessions, and begins with %d bytes", export.Sessions, len(piece))
+	}
+	export.Close()
+	do(source, *MoveOp(Freeze, m))
+	deliver(t, m, &source, &target, func(**Store) {})
+	if expired := source.feed.events.len + target.feed.events.len; expired != ended || target.sessions.len() != 1 {
+		t.Errorf("%d sessions expired, and %d arrived", expired, target.sessions.len())
 	}
 }
 

@@ -91,8 +91,8 @@ func (s *Store) packRecord(p *parcel, t *table, at row, item uint64) (work int) 
 	switch {
 	case r.expired(p.since) && t == &s.reservations:
 		t.remove(at) // its quarantine is over
-	case r.expired(p.since):
-		s.expire(at) // a read may have found it absent, so it must not come back
+	case r.endedBy(p.since, s.timers.owedUpTo):
+		s.end(at, &r, p.since) // a read may have found it absent, so it must not come back
 	default:
 		if r.deadline != 0 {
 			r.deadline -= p.since // at least a nanosecond, so never "no expiry"

@@ -39,7 +39,7 @@ func (s *Store) resolve(op *Op, res *Result) Status {
 }
 
 func (s *Store) count(_ *Op, res *Result) Status {
-	res.N = int64(s.Len())
+	res.N = int64(s.liveSessions())
 	return OK
 }
 

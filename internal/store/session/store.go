@@ -129,10 +129,7 @@ func lookUp(t *table, key []byte) (e entry) {
 func (s *Store) lookUpForWrite(key []byte) entry {
 	e := lookUp(&s.sessions, key)
 	if e.found && s.hasEnded(&e.record) {
-		if !e.expired(s.now) {
-			s.fire(e.row, &e.record, true, s.timers.owedUpTo)
-		}
-		s.expire(e.row)
+		s.end(e.row, &e.record, s.now)
 		return entry{record: record{key: key}}
 	}
 	return e
