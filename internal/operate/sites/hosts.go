@@ -61,7 +61,7 @@ func GroupIn(c *fleet.Config, number int, placeOf func(addr string) fleet.Host) 
 
 // Apply publishes one change of fleet.toml, if any is needed.
 func (h *Hosts) Apply(ctx context.Context, change Change) (err error) {
-	next, inUse := h.Config.WithSites(change.Sites).Stayed(change.Stop...), slices.Concat(slices.Collect(maps.Values(change.Running))...)
+	next, inUse := h.Config.WithSites(change.Sites).Stayed(change.Stop...).Arrived(change.Arrive...), slices.Concat(slices.Collect(maps.Values(change.Running))...)
 	var moves []fleet.Relocation
 	for _, s := range change.Start {
 		for _, addr := range change.Running[s.Voter] {

@@ -152,7 +152,24 @@ func (o *Operator) makeUpFor(ctx context.Context, l *Layout, site string) (*Layo
 	return nil, o.planTakeOver(ctx, l)
 }
 
+// lookAtLoss returns the fleet once some sites look lost, and its file has caught up with the moves that ended there.
 func (o *Operator) lookAtLoss(ctx context.Context, sites ...string) (*Layout, error) {
+	l, err := o.awaitLoss(ctx, sites...)
+	if err != nil {
+		return nil, err
+	}
+	arrived := l.without(sites...).arrivals()
+	if len(arrived) == 0 {
+		return l, nil
+	}
+	o.Report("recording the end of %s", admin.Count(len(arrived), "interrupted move"))
+	if err := o.Platform.Apply(ctx, Change{Note: "site lose " + strings.Join(sites, " "), Sites: l.Sites, Arrive: arrived}); err != nil {
+		return nil, err
+	}
+	return o.awaitLoss(ctx, sites...)
+}
+
+func (o *Operator) awaitLoss(ctx context.Context, sites ...string) (*Layout, error) {
 	for began := time.Now(); ; admin.Pause(ctx, settleTime/20) {
 		waited := time.Since(began)
 		l, err := o.Look(ctx)

@@ -24,6 +24,8 @@ type Change struct {
 	Start []StandIn
 	// Stop takes the second homes of slots that serve at their first.
 	Stop []fleet.Voter
+	// Arrive ends the moves of slots that are held at their second homes. Only hosts have moves.
+	Arrive []fleet.Voter `json:"-"`
 	// Running has the addresses of all processes that answer, by slot. One that has been told to stop may be among them.
 	// A [Relay] is not told, since it gives each stand-in a new name.
 	Running map[fleet.Voter][]string `json:"-"`

@@ -55,6 +55,20 @@ func (l *Layout) without(sites ...string) *Layout {
 	return l
 }
 
+// arrivals returns the slots that a move has seated in a lost site, which their groups cannot do without. The file is told
+// only after the seating, and everything that follows a loss goes by its homes. The old home's process must bear that out.
+func (l *Layout) arrivals() (arrived []fleet.Voter) {
+	for _, g := range l.Groups {
+		for slot, s := range g.Slots {
+			isLeft := s.Home.runs() && !s.Home.Seated && !l.isLost(s.Home)
+			if isLeft && l.isLost(s.Second) && s.Holder.Addr == s.Second.Addr && !l.hasSeatedQuorum(g) {
+				arrived = append(arrived, g.voter(slot))
+			}
+		}
+	}
+	return arrived
+}
+
 // isAllHeard reports whether every slot that has a post outside the lost sites has a process there.
 func (l *Layout) isAllHeard() bool {
 	return !slices.ContainsFunc(l.Groups, func(g *Group) bool {

@@ -28,6 +28,44 @@ func TestAZoneIsTakenOverThoughOneVoterIsInAThird(t *testing.T) {
 	}
 }
 
+func TestAZoneThatAMoveHasJustGivenTheThirdVoterIsTakenOver(t *testing.T) {
+	c := inTwoZones(t).config
+	c.Zones["south"] = []string{"s0", "s1", "s2"}
+	var moves []fleet.Relocation
+	for slot, addr := range c.Voters[0] {
+		if c.HostAt(addr).Zone == "east" {
+			moves = append(moves, fleet.Relocation{Voter: fleet.Voter{Slot: slot}, To: c.Zones["south"][len(moves)]})
+		}
+	}
+	c, err := c.Relocated(moves[:2]...).WithSecondHomes(moves[2])
+	require.NoError(t, err)
+	l, _, _ := (&Hosts{Config: c}).Layout(t.Context())
+	l = l.with("south", fleet.Lost)
+	l.each(func(_ *Group, _ int, s *Slot) {
+		if !l.isLost(s.Home) {
+			s.Home.Activity, s.Home.Seated = Claiming, true
+		}
+		s.Holder = s.Home
+	})
+	if arrived := l.arrivals(); arrived != nil {
+		t.Errorf("%v count as arrived before they are seated", arrived)
+	}
+	moved := &l.group(0).Slots[moves[2].Slot]
+	moved.Holder, moved.Home.Activity, moved.Home.Seated = moved.Second, Silent, false
+	if arrived := l.arrivals(); arrived != nil {
+		t.Errorf("%v count as arrived, though the old home could know better", arrived)
+	}
+	moved.Home.Activity = Refused
+	arrived := l.arrivals()
+	if !slices.Equal(arrived, []fleet.Voter{moves[2].Voter}) {
+		t.Fatalf("%v count as arrived", arrived)
+	}
+	l, _, _ = (&Hosts{Config: c.Arrived(arrived...)}).Layout(t.Context())
+	if l = l.with("south", fleet.Lost); !l.lacksMajority() || !l.needsTakeOver(l.group(0)) {
+		t.Error("there is no take-over")
+	}
+}
+
 func TestOpenBugAWitnessHalfwayToThreeZonesStopsATakeOver(t *testing.T) {
 	hosts, err := fleet.ParseHosts(strings.Fields("e1@east e2@east e3@east w1@west w2@west u1@east u2@east v1@west v2@west v3@west v4@west"))
 	require.NoError(t, err)
