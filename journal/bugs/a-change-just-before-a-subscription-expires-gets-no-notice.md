@@ -17,6 +17,6 @@ A write to its ID does the same first. A record's time of modification keeps lat
 **Cost.** One more read for each subscription that is stored with an expiry. The notice of an expiry waits for every group.
 A deletion has no time, so one between the expiry and the gateway's turn may be notified too. That is a fraction of a second, unless the feed is behind.
 
-**What remains.** Notices that are parked for a failing callback still end with their subscription, as after a DELETE.
+This first version [let a renewal undo an expiry](a-renewal-brings-an-expired-subscription-back.md), [dropped parked notices](parked-notices-end-with-an-expired-subscription.md) and [shortened lists](a-limited-list-omits-live-subscriptions.md).
 
 **Test.** `udsf.TestAChangeJustBeforeASubscriptionExpiresIsNotified`. The tester's script passes.

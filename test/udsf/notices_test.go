@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -171,6 +172,90 @@ func TestAChangeJustBeforeASubscriptionExpiresIsNotified(t *testing.T) {
 	ended.await(1)
 	is(t, changes(c.heard()), "map[1:[UPDATED:before]]")
 	g.must(201, "PUT "+id, subscriber(c, ""))
+}
+
+// expiring stores a subscription to record 1 that expires soon, and runs a step, until that has ended in time.
+func expiring(g *staged, c *callback, more string, step func(id string)) (id string, due time.Time) {
+	for lead := time.Second; ; lead *= 2 {
+		id, due = fmt.Sprint("subs-to-notify/", lead.Milliseconds()), time.Now().Add(lead)
+		got, _ := g.try(g.t.Context(), "PUT "+id, subscriber(c, g.naming("1")+more+fmt.Sprintf(`,"expiry":%q`, due.Format(time.RFC3339Nano))))
+		if got.status == 201 {
+			if step(id); time.Now().Before(due) {
+				return id, due
+			}
+		}
+	}
+}
+
+// holdEnds keeps the gateway from letting any subscription expire, and then passes each command to a function.
+func holdEnds(g *staged, also func(client.Command)) {
+	g.watch(func(ctx context.Context, c client.Command) func(client.Result) {
+		if c.Name == "SESSION.PUT" && strings.HasPrefix(c.Key, g.key("traces/ended/")) {
+			<-ctx.Done()
+		}
+		also(c)
+		return nil
+	})
+}
+
+func TestARenewalDoesNotBringBackASubscriptionThatWasReadAsGone(t *testing.T) {
+	g, c := calmStage(t), newCallback(t)
+	g.must(201, "PUT records/1", mixed("{}", "v=first"))
+	var held atomic.Pointer[chan struct{}]
+	proceed, renewed := make(chan struct{}), make(chan int, 16)
+	holdEnds(g, func(c client.Command) {
+		if c.Name == "SESSION.PUT" && strings.HasPrefix(c.Key, g.key("subs-to-notify/")) {
+			if arrived := held.Swap(nil); arrived != nil {
+				close(*arrived)
+				<-proceed
+			}
+		}
+	})
+	id, _ := expiring(g, c, "", func(id string) {
+		arrived := make(chan struct{})
+		held.Store(&arrived)
+		go func() {
+			renewal := patch(fmt.Sprintf(`{"op":"replace","path":"/expiry","value":%q}`, time.Now().Add(time.Hour).Format(time.RFC3339)))
+			got, _ := g.try(t.Context(), "PATCH "+id, renewal)
+			renewed <- got.status
+		}()
+		select {
+		case <-arrived:
+		case <-renewed: // it came too late
+			held.Store(nil)
+		}
+	})
+	await(t, "it has expired", func() bool { got, _ := g.try(t.Context(), "GET "+id, nothing); return got.status == 404 })
+	g.watch(func(context.Context, client.Command) func(client.Result) { return nil })
+	close(proceed)
+	is(t, <-renewed, "404")
+	g.must(404, "GET "+id, nothing)
+}
+
+func TestAParkedNoticeOutlivesItsSubscriptionsExpiry(t *testing.T) {
+	g, c, ended := calmStage(t), newCallback(t), newCallback(t)
+	c.status.Store(503)
+	g.must(201, "PUT records/1", mixed("{}", "v=first"))
+	id, _ := expiring(g, c, fmt.Sprintf(`,"expiryCallbackReference":%q`, ended.uri), func(string) { g.must(204, "PUT records/1", mixed("{}", "v=before")) })
+	ended.await(1)
+	g.must(201, "PUT "+id, subscriber(newCallback(t), g.naming("1")))
+	c.status.Store(204)
+	_, _, data := c.await(1)[0].change()
+	is(t, data, "before")
+}
+
+func TestEndedSubscriptionsTakeNoPlaceInALimitedList(t *testing.T) {
+	g, c := calmStage(t), newCallback(t)
+	holdEnds(g, func(client.Command) {})
+	g.must(201, "PUT records/1", mixed("{}", "v=first"))
+	id, _ := expiring(g, c, "", func(string) {})
+	for _, live := range []string{"a", "b"} {
+		g.must(201, "PUT subs-to-notify/"+live, subscriber(c, g.naming("1")))
+	}
+	await(t, "it has expired", func() bool { got, _ := g.try(t.Context(), "GET "+id, nothing); return got.status == 404 })
+	for limit := 1; limit <= 2; limit++ {
+		is(t, strings.Count(g.get(fmt.Sprint("subs-to-notify?limit-range=", limit)).body, "callbackReference"), fmt.Sprint(limit))
+	}
 }
 
 func TestAFailingCallbackDelaysNoOtherAndKeepsItsOrder(t *testing.T) {

@@ -3,16 +3,22 @@ package udsf
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/outbox"
 	"example.com/muster/internal/serve/udsf/sbi"
 	"example.com/muster/internal/store/session"
 )
 
 // A change becomes notices only by the subscriptions that are stored when the feed reaches it. So a subscription stays stored after
 // its expiry, hidden from callers. A timer then has some gateway wait for the changes that it is owed, and let it expire.
+// A renewal may be under way at the expiry. So nobody acts on an expiry before marking the subscription as ended, which fails that write.
 
 const (
 	// lingeringLevel is the feature level from which it does. A gateway of an earlier release would take that timer for the expiry.
@@ -23,6 +29,10 @@ const (
 	longestLinger, lastMoment = 24 * time.Hour, time.Millisecond
 	// endingPages is how many pages of such timers may wait in one gateway.
 	endingPages = 64
+	// endedTag is that mark. A subscription has it from the start, with another value.
+	endedTag, notYet, ended = "ended", "0", "1"
+	// legacyLife is for how long the notices that were parked for a subscription can find its callback after it has expired.
+	legacyLife = 2 * outbox.Retention
 )
 
 // expiryOptions returns those that end the subscription in the request's path at an instant.
@@ -32,22 +42,49 @@ func (q *request) expiryOptions(at time.Time) ([]client.Option, error) {
 		return []client.Option{client.CancelTimer(endTimer), client.ExpiresAt(storable(at))}, err
 	}
 	end := client.Timer{Name: endTimer, At: storable(at), Every: endRetry}
-	return []client.Option{client.SetTimer(end), client.ExpiresAt(storable(at).Add(longestLinger))}, nil
+	return []client.Option{client.SetTimer(end), client.Tag(endedTag, notYet), client.ExpiresAt(storable(at).Add(longestLinger))}, nil
 }
 
 func (sub subscription) endedBefore(t time.Time) bool {
 	return sub.Expiry != nil && sub.Expiry.Before(t)
 }
 
-// lingers reports whether an item, which may be nil, is a subscription whose expiry has passed.
+// lingers reports whether an item, which may be nil, is a subscription that has been marked as ended.
 func (it *item) lingers() bool {
-	return it != nil && it.kind == subscriptions && it.subscription().endedBefore(time.Now())
+	return it != nil && it.kind == subscriptions && it.Tags[endedTag] == ended
+}
+
+// settle marks a subscription whose expiry has passed. It returns the item as it then is, which may be renewed, or nil.
+// The time that is left goes by its group's date, so no gateway's clock can end it early.
+func (s *storage) settle(ctx context.Context, it *item) (_ *item, err error) {
+	for it != nil && it.kind == subscriptions && it.Tags[endedTag] == notYet && it.TTL <= longestLinger {
+		_, err = s.sessions.Patch(ctx, it.Key, 0, client.IfVersion(it.Version), client.Tag(endedTag, ended))
+		full := errors.Is(err, client.ErrFull)
+		if err != nil && !full && !failedCondition(err) {
+			return nil, notWritten(err)
+		}
+		version := it.Version
+		it, err = s.load(ctx, subscriptions, idOf(it.Key))
+		if full && it != nil && it.Version == version { // such a store refuses a renewal too
+			it.Tags[endedTag] = ended
+		}
+	}
+	return it, err
+}
+
+// loadSettled is load, and then settle.
+func (s *storage) loadSettled(ctx context.Context, k kind, id string) (*item, error) {
+	it, err := s.load(ctx, k, id)
+	if err != nil {
+		return nil, err
+	}
+	return s.settle(ctx, it)
 }
 
 // loadToReplace is load for a write, which must not find a subscription that lingers.
 func (q *request) loadToReplace(k kind) (*item, error) {
 	for {
-		it, err := q.load(q.ctx, k, q.id)
+		it, err := q.loadSettled(q.ctx, k, q.id)
 		if !it.lingers() {
 			return it, err
 		} else if err := q.end(it); err != nil {
@@ -63,9 +100,20 @@ func (q *request) end(items ...*item) error {
 	if err != nil {
 		return err
 	}
+	var mu sync.Mutex
+	var marked []*item
 	var subs []subscription
-	for _, it := range items {
-		subs = append(subs, it.subscription().after(stored.Value.Gap))
+	err = cmp.Or(forEach(items, func(it *item) error {
+		it, err := q.loadSettled(q.ctx, subscriptions, idOf(it.Key))
+		if it.lingers() {
+			mu.Lock()
+			defer mu.Unlock()
+			marked, subs = append(marked, it), append(subs, it.subscription().after(stored.Value.Gap))
+		}
+		return err
+	})...)
+	if err != nil || marked == nil {
+		return err
 	}
 	err = q.awaitJudged(func(e event) bool {
 		return slices.ContainsFunc(subs, func(sub subscription) bool { return sub.wants(e) })
@@ -73,13 +121,22 @@ func (q *request) end(items ...*item) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(forEach(items, func(it *item) error {
-		_, err := q.sessions.Patch(q.ctx, it.Key, 0, client.IfVersion(it.Version), client.TTL(lastMoment))
+	return cmp.Or(forEach(marked, func(it *item) error {
+		sub := it.subscription()
+		_, _, err := q.sessions.Put(q.ctx, q.legacyOf(it.Key, sub.nonce), []byte(sub.Callback), client.TTL(legacyLife))
+		if err == nil {
+			_, err = q.sessions.Patch(q.ctx, it.Key, 0, client.IfVersion(it.Version), client.TTL(lastMoment))
+		}
 		if failedCondition(err) {
 			return nil
 		}
 		return err
 	})...)
+}
+
+// legacyOf returns the key that keeps an expired subscription's callback, for the notices that are still parked. A DELETE leaves none.
+func (s *storage) legacyOf(key, nonce string) string {
+	return fmt.Sprintf("%s%sended/%.20x", s.prefix, tracesPath, sha256.Sum256([]byte(nonce+" "+key)))
 }
 
 // endSoon passes the subscriptions whose timers have fired to endSubscriptions, so that no other notice waits for them.

@@ -89,7 +89,7 @@ func (s *storage) patchUnseen(ctx context.Context, it *item, change client.Optio
 
 // need is load for an item that must exist.
 func (q *request) need(k kind, id string) (*item, error) {
-	it, err := q.load(q.ctx, k, id)
+	it, err := q.loadSettled(q.ctx, k, id)
 	if it == nil && err == nil || it.lingers() {
 		return nil, notFound(k.noun)
 	}

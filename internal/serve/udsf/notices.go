@@ -3,6 +3,7 @@ package udsf
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -95,7 +96,14 @@ func (s *storage) noticesOfChanges(ctx context.Context, events []event) (notices
 			} else if err != nil {
 				s.reportUnreadable(err)
 				continue
-			} else if sub.endedBefore(it.Modified) {
+			} else if sub.endedBefore(it.Modified) && !sub.settled {
+				sub, err = s.withLastExpiry(ctx, key, sub)
+				if err != nil {
+					return nil, err
+				}
+				subscribers[key] = sub
+			}
+			if sub.settled && sub.endedBefore(it.Modified) {
 				continue
 			}
 			n := s.notice(e, sub.Callback, "Nudsf_DataRepository_onDataChange", func() (string, []byte) {
@@ -107,6 +115,16 @@ func (s *storage) noticesOfChanges(ctx context.Context, events []event) (notices
 		}
 	}
 	return notices, nil
+}
+
+// withLastExpiry reads a subscription again, since it may have been renewed just before the expiry that it had.
+func (s *storage) withLastExpiry(ctx context.Context, key string, sub subscription) (subscription, error) {
+	it, err := outbox.Call(ctx, func() (*item, error) { return s.loadSettled(ctx, subscriptions, idOf(key)) })
+	sub.settled = true
+	if it != nil && it.subscription().nonce == sub.nonce {
+		sub.Expiry, sub.settled = it.subscription().Expiry, it.lingers()
+	}
+	return sub, err
 }
 
 // subscribersTo returns, by key, the subscriptions that may want some of the events. It makes one lookup for each record, since
@@ -205,15 +223,20 @@ func (sub subscription) wants(e event) bool {
 	return len(sub.since) == 0 || named && (e.Version > since || e.Version == since && operation == deleted)
 }
 
-// callbackOf returns where a notice now goes, or "" if its subscription has ended.
+// callbackOf returns where a notice now goes, or "" if its subscription has been deleted.
 // A gateway of an earlier release parks no nonce, and drops that of a subscription which it changes.
 func (s *storage) callbackOf(ctx context.Context, n outbox.Notice) (string, error) {
 	it, err := s.load(ctx, subscriptions, idOf(n.Subscriber))
-	if it == nil {
+	if err != nil {
 		return "", err
+	} else if it != nil {
+		if sub := it.subscription(); sub.nonce == n.Nonce || n.Nonce == "" || sub.nonce == noNonce {
+			return sub.Callback, nil
+		}
 	}
-	if sub := it.subscription(); sub.nonce == n.Nonce || n.Nonce == "" || sub.nonce == noNonce {
-		return sub.Callback, nil
+	legacy, err := s.sessions.Get(ctx, s.legacyOf(n.Subscriber, n.Nonce))
+	if errors.Is(err, client.ErrNotFound) {
+		return "", nil
 	}
-	return "", nil
+	return string(legacy.Value), err
 }

@@ -47,6 +47,7 @@ type subscription struct {
 
 	since      map[string]int64
 	nonce, gap string
+	settled    bool // its expiry can no longer change
 }
 
 type clientID struct {
@@ -259,23 +260,31 @@ func deleteSubscription(q *request) error {
 
 func listSubscriptions(q *request) (failure error) {
 	limit, err := q.number("limit-range", unlimited)
-	var found []client.Info
-	if err == nil && limit > 0 {
-		found, err = q.find(q.all(subscriptions), limit)
+	list, seen := []json.RawMessage{}, map[string]bool{}
+	// Those that have ended take up places in a search, so it may have to be repeated for more.
+	for asked := limit; err == nil && len(list) < limit; asked = min(asked, unlimited/2) * 2 {
+		var found []client.Info
+		found, err = q.find(q.all(subscriptions), asked)
+		if err != nil {
+			return err
+		}
+		err = q.readEach(slices.DeleteFunc(keysOf(found), func(key string) bool { return seen[key] }), true, func(session client.Session[[]byte]) bool {
+			seen[session.Key] = true
+			it, err := subscriptions.decode(session)
+			if err == nil {
+				it, err = q.settle(q.ctx, it)
+			}
+			failure = err
+			if it != nil && !it.lingers() {
+				list, failure = append(list, it.Meta.Data), q.hold(it.size)
+			}
+			return failure == nil && len(list) < limit
+		})
+		if err = cmp.Or(err, failure); len(found) < asked {
+			break
+		}
 	}
 	if err != nil {
-		return err
-	}
-	list := []json.RawMessage{}
-	err = q.readEach(keysOf(found), true, func(session client.Session[[]byte]) bool {
-		it, err := subscriptions.decode(session)
-		failure = err
-		if failure == nil && !it.lingers() {
-			list, failure = append(list, it.Meta.Data), q.hold(it.size)
-		}
-		return failure == nil
-	})
-	if err := cmp.Or(err, failure); err != nil {
 		return err
 	}
 	return q.sendJSON(http.StatusOK, list)
