@@ -280,7 +280,8 @@ func listSubscriptions(q *request) (failure error) {
 			}
 			return failure == nil && len(list) < limit
 		})
-		if err = cmp.Or(err, failure); len(found) < asked {
+		err = cmp.Or(err, failure)
+		if len(found) < asked {
 			break
 		}
 	}
