@@ -19,6 +19,8 @@ type pageCache struct {
 	zeroed int64                     // bytes
 	// allocated is the bytes that were asked for ahead of their writes.
 	allocated int64
+	// readsAhead counts the reads of a log through handles that may read ahead.
+	readsAhead int
 }
 
 type inner = storage.Folder
@@ -32,6 +34,7 @@ type cachedFile struct {
 	storage.File
 	cache  *pageCache
 	offset int64
+	ahead  bool
 }
 
 func (c *pageCache) Make(path string) (storage.Folder, error) {
@@ -52,6 +55,20 @@ func (f cachedFolder) Create(name string) (storage.File, error) {
 func (f cachedFolder) Reuse(name string) (storage.File, error) {
 	file, err := f.inner.Reuse(name)
 	return &cachedFile{File: file, cache: f.cache}, err
+}
+
+func (f cachedFolder) Open(name string) (storage.File, error) {
+	file, err := f.inner.Open(name)
+	return &cachedFile{File: file, cache: f.cache, ahead: name != "note"}, err
+}
+
+func (f *cachedFile) EndReadAhead() { f.ahead = false }
+
+func (f *cachedFile) ReadAt(data []byte, at int64) (int, error) {
+	if f.ahead {
+		f.cache.readsAhead++
+	}
+	return f.File.ReadAt(data, at)
 }
 
 func (f *cachedFile) touch(from, to int64) {
