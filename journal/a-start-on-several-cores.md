@@ -3,8 +3,8 @@
 
 **Chosen:** all the work of a start that needs no store is done on other cores. A snapshot is loaded by three. The first scan loads the whole log, and one core applies its entries.
 
-**The aim is missed.** It was 7 s for the worst restart of 1,125,000 JSON sessions with aliases. A snapshot now loads in under half the time, but a long log gains only about a third, and
-[checkpoints have become rarer](checkpoint-turns.md). By calculation the worst start takes about 17 s on an idle machine, and 7 s would need a log of under 100 s of full load.
+**The aim is missed.** It was 7 s for the worst restart of 1,125,000 JSON sessions with aliases. A snapshot with a short log now loads in half the time, but a long log takes three fifths, and
+[checkpoints have become rarer](checkpoint-turns.md). By calculation the worst start takes about 17 s on an idle machine, and 7 s would need a log of about 80 s of full load. Each second of it adds 0.05 s, where it added 0.08.
 
 ## How it was measured
 A small program scanned and loaded one voter's directory from tmpfs, with four threads, as a voter has. Wherever it was asked to, it hashed the resulting snapshot, and each build gave the same hash.
@@ -34,12 +34,13 @@ So two builds ran at once on three cores each, and then swapped cores. Compare f
 | [claims are soon repeated](bugs/a-long-load-slowed-the-claims-after-it.md) | real voters, from claim to Raft node | 1.0, 1.0 | 0.1 |
 | kept files leave the page cache | a real voter's second and third restarts, MiB read | 641, 655 | 467, 491 |
 
-Before the two rows on *worst*, and with [quicker expansion](fewer-bytes-at-full-size.md) included, the totals were these. The old build had two cores, and the new four.
+Before the two rows on *worst*, and with [quicker expansion](fewer-bytes-in-entries.md) included, the totals were these. The old build had two cores, and the new four.
 
 | | old, s | new, s |
 |---|---|---|
 | *short* | 6.7, 6.9, 6.7 | 3.2, 3.4, 3.3 |
 | *long* | 30.6, 29.4, 27.5 | 22.7, 22.3, 21.1 |
+| *long*, with those two rows as well | 27.7, 27.9 | **16.9, 17.6** |
 | *short*, on one core | 8.6 to 9.5 | 6.9 to 8.0 |
 
 The most memory rose by about 30 MiB, of 2,560. The cost of not indexing tags is that a voter builds that index while it serves, as one with a short log always has.
