@@ -9,8 +9,6 @@
 **Fix.** Whoever acts on an expiry first marks the subscription as ended, on the condition that it is as it was read. That is a read, a list, a write, the timer's gateway, or the feed before it skips a change. Either the mark or the renewal fails.
 The expiry is judged by the time that the store says is left. With a gateway's own clock, one that was fast would have ended subscriptions for good.
 
-**Cost.** One more write for each subscription that expires, and one more tag on it.
-
-**What remains,** from reading. A full store may refuse the mark. The subscription then counts as ended without it, so a renewal that was under way, and finds room just afterwards, could still succeed.
+**Cost.** One more write for each subscription that expires, and one more tag on it. A full store takes the mark as it takes a handover. Once it refuses those too, a request that meets an unmarked subscription fails, since a 404 could be undone.
 
 **Test.** `udsf.TestARenewalDoesNotBringBackASubscriptionThatWasReadAsGone`. The tester's script passes.

@@ -4,7 +4,9 @@ package udsf
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"path"
@@ -14,6 +16,8 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
@@ -256,6 +260,33 @@ func TestEndedSubscriptionsTakeNoPlaceInALimitedList(t *testing.T) {
 	for limit := 1; limit <= 2; limit++ {
 		is(t, strings.Count(g.get(fmt.Sprint("subs-to-notify?limit-range=", limit)).body, "callbackReference"), fmt.Sprint(limit))
 	}
+}
+
+func TestASubscriptionExpiresInAFullStore(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{MaxStoreMiB: 8}})
+	f.Boot()
+	g, sessions := stage(t, f, client.Options{}), client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0]}))
+	ended, filled := newCallback(t), make(chan struct{})
+	g.watch(func(ctx context.Context, c client.Command) func(client.Result) {
+		if c.Name == "SESSION.PUT" && strings.HasPrefix(c.Key, g.key("traces/ended/")) {
+			select {
+			case <-filled:
+			case <-ctx.Done():
+			}
+		}
+		return nil
+	})
+	g.must(201, "PUT records/1", mixed("{}", "v=first"))
+	expiring(g, newCallback(t), fmt.Sprintf(`,"expiryCallbackReference":%q`, ended.uri), func(string) {})
+	await(t, "the store is full", func() bool {
+		value := make([]byte, 512<<10)
+		_, _ = rand.Read(value)
+		_, _, err := sessions.Put(t.Context(), rand.Text(), value)
+		return errors.Is(err, client.ErrFull)
+	})
+	close(filled)
+	ended.await(1)
 }
 
 func TestAFailingCallbackDelaysNoOtherAndKeepsItsOrder(t *testing.T) {

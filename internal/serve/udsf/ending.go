@@ -59,15 +59,10 @@ func (it *item) lingers() bool {
 func (s *storage) settle(ctx context.Context, it *item) (_ *item, err error) {
 	for it != nil && it.kind == subscriptions && it.Tags[endedTag] == notYet && it.TTL <= longestLinger {
 		_, err = s.sessions.Patch(ctx, it.Key, 0, client.IfVersion(it.Version), client.Tag(endedTag, ended))
-		full := errors.Is(err, client.ErrFull)
-		if err != nil && !full && !failedCondition(err) {
+		if err != nil && !failedCondition(err) {
 			return nil, notWritten(err)
 		}
-		version := it.Version
 		it, err = s.load(ctx, subscriptions, idOf(it.Key))
-		if full && it != nil && it.Version == version { // such a store refuses a renewal too
-			it.Tags[endedTag] = ended
-		}
 	}
 	return it, err
 }
@@ -122,8 +117,7 @@ func (q *request) end(items ...*item) error {
 		return err
 	}
 	return cmp.Or(forEach(marked, func(it *item) error {
-		sub := it.subscription()
-		_, _, err := q.sessions.Put(q.ctx, q.legacyOf(it.Key, sub.nonce), []byte(sub.Callback), client.TTL(legacyLife))
+		err := q.leaveLegacy(it)
 		if err == nil {
 			_, err = q.sessions.Patch(q.ctx, it.Key, 0, client.IfVersion(it.Version), client.TTL(lastMoment))
 		}
@@ -137,6 +131,18 @@ func (q *request) end(items ...*item) error {
 // legacyOf returns the key that keeps an expired subscription's callback, for the notices that are still parked. A DELETE leaves none.
 func (s *storage) legacyOf(key, nonce string) string {
 	return fmt.Sprintf("%s%sended/%.20x", s.prefix, tracesPath, sha256.Sum256([]byte(nonce+" "+key)))
+}
+
+// leaveLegacy does without one if the store is full and no notice is parked, since the subscription's end makes room.
+func (q *request) leaveLegacy(it *item) error {
+	sub := it.subscription()
+	_, _, err := q.sessions.Put(q.ctx, q.legacyOf(it.Key, sub.nonce), []byte(sub.Callback), client.TTL(legacyLife))
+	if errors.Is(err, client.ErrFull) {
+		if parked, failure := q.hasAny(q.ctx, outboxPath, client.Condition{}); !parked {
+			return failure
+		}
+	}
+	return err
 }
 
 // endSoon passes the subscriptions whose timers have fired to endSubscriptions, so that no other notice waits for them.

@@ -27,6 +27,9 @@ var (
 // tracesPath has the sessions that are no resources, and expire with no notice.
 const tracesPath = "traces/"
 
+// outboxPath has the parked notices, and the timers that retry them.
+const outboxPath = "outbox/"
+
 // An item is a stored resource of any kind.
 type item struct {
 	kind kind

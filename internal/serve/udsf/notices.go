@@ -120,6 +120,9 @@ func (s *storage) noticesOfChanges(ctx context.Context, events []event) (notices
 // withLastExpiry reads a subscription again, since it may have been renewed just before the expiry that it had.
 func (s *storage) withLastExpiry(ctx context.Context, key string, sub subscription) (subscription, error) {
 	it, err := outbox.Call(ctx, func() (*item, error) { return s.loadSettled(ctx, subscriptions, idOf(key)) })
+	if errors.Is(err, client.ErrFull) { // a notice too many is better than holding up all others
+		return sub, nil
+	}
 	sub.settled = true
 	if it != nil && it.subscription().nonce == sub.nonce {
 		sub.Expiry, sub.settled = it.subscription().Expiry, it.lingers()

@@ -68,7 +68,7 @@ func (g *Gateway) open(ctx context.Context, name string) (*storage, error) {
 	}
 	s.lanes.Store(int64(outbox.LanesFor(len(g.Fleet.Raw().Anchors()))))
 	s.outbox = &outbox.Outbox{
-		Fleet: g.Fleet, Prefix: s.prefix + "outbox/", Lanes: s.lanes.Load,
+		Fleet: g.Fleet, Prefix: s.prefix + outboxPath, Lanes: s.lanes.Load,
 		Post: g.caller.Post, CallbackOf: s.callbackOf, Lost: s.reportLoss, Count: g.metrics.countNotice, Warn: g.seldom(),
 	}
 	stored, err := s.settings(ctx)
