@@ -140,3 +140,19 @@ func TestAClientThatWaitsForEachAnswerIsNotPaced(t *testing.T) {
 		}
 	})
 }
+
+// The leader commits log time now and then, in a round that has no requests.
+func TestAClientThatWaitsForEachAnswerIsNotPacedBehindTheLeadersOwnRound(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Timing.Pace, w.Timing.FixedPace = 500*ms, true
+		a := atRestWithWitnesses(w, 1)[0]
+		w.Run(time.Second)
+		appends := w.Catch(func(p Packet) bool { return isAppend(p) && p.From == a })
+		w.Await("the leader begins a round", func() bool { return len(appends.Caught) > 0 })
+		answered := begin(w, a, get("k"))
+		w.Run(5 * ms)
+		appends.Lift()
+		appends.Release(w.processes...)
+		w.Require("it is answered well within the interval", w.Within(100*ms, answered))
+	})
+}
