@@ -6,4 +6,5 @@
 - `TestASinkIsNotGivenWhatItHasRefused` refuses with a step that fails, in place of `Expand` and `Check`.
 - `TestALoadIsNotResumedOnAnotherLog` calls `TakeSink` in place of `Resume`. Its mutant now leaves out the comparison of the records' hash.
 
-No second reader has seen this yet.
+**A model's second reading:** as strict, and they hide no fault. The first now demands more, since the scans alone must have loaded the whole log. The third's mutant was caught again.
+In the second, a refused record can no longer reach the sink, by the form of the interface. It still shows that nothing follows a refusal, and that such a sink is not offered.

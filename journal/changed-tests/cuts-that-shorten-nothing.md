@@ -7,4 +7,7 @@
 - `TestAnOverloadedVoterCutsItsBudgetOnlyForWaitsThatItsSyncsDoNotExplain` gave answers of 20 ms with any budget, and wanted a cut if the leader's own syncs were quick. That is the bug: the 20 ms may be a distance.
   `TestAnOverloadedVoterKeepsOnlyTheCutsThatShortenItsAnswers` wants no cut for those answers, whatever the syncs, and a cut for answers of 20 ms that a queue causes.
 
-It has had no second reader yet.
+**A model's second reading:** the first pair is as strict. With no allowance for the usual queue, `…KeepsTheQueueThatItUsuallyHad` fails.
+
+The last test was weaker. The old rule never cut for syncs, so a look at the final budget was enough. The new one cuts on trial, and the test passed with no rule for vain cuts at all, though the budget then fell from 80 MiB to 3.
+It now also requires that the trial is one halving, and over within ten intervals. That takes six, and the test fails without the rule.

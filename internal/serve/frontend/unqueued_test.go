@@ -78,11 +78,18 @@ func TestAnOverloadedVoterKeepsOnlyTheCutsThatShortenItsAnswers(t *testing.T) {
 		"a queue": {func(budget int) time.Duration { return time.Duration(budget / 4) }, true},
 	} {
 		l, now := &load{budget: inFlightBudget, full: inFlightBudget}, time.Duration(0)
+		least, cutIntervals := l.full, 0
 		for range 200 {
 			now += loadInterval
 			l.noteAnswer(now, &burst{submitted: now - c.took(l.budget), budget: l.budget, ahead: l.budget / 3}, l.budget/3)
 			l.noteLack(1)
 			l.review(now, true, func() int { return 1 << 20 })
+			if l.budget < l.full {
+				least, cutIntervals = min(least, l.budget), cutIntervals+1
+			}
+		}
+		if !c.wantCut && (least < l.full*2/5 || cutIntervals > 10) { // one halving shows that it is in vain
+			t.Errorf("with %s a trial cut the budget to %d of %d, and lasted %d intervals", name, least, l.full, cutIntervals)
 		}
 		if cut := l.budget < l.full; !l.overloaded || cut != c.wantCut {
 			t.Errorf("with %s the budget is %d of %d", name, l.budget, l.full)
