@@ -5,13 +5,17 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/roster"
+)
+
+const (
+	witnessSite      = "u1@north u2@north u3@north u4@north u5@north"
+	threeZonesOfFive = "e1@east w1@west s1@south e2@east w2@west"
 )
 
 // The file is from before the move.
 func TestALeaderThatHasNotReadOfAMoveWaitsForAFarVoter(t *testing.T) {
-	const thirdSite = "u1@north u2@north u3@north u4@north u5@north"
-	const threeZones = "e1@east w1@west s1@south e2@east w2@west"
 	for name, test := range map[string]struct {
 		hosts, leaves, arrives string
 		lost                   Sites
@@ -21,11 +25,10 @@ func TestALeaderThatHasNotReadOfAMoveWaitsForAFarVoter(t *testing.T) {
 		"to an unknown host":       {twoZonesOfHosts, "e1", "new", nil, "east west"},
 		"within its zone":          {twoZonesOfHosts, "w1", "w3", nil, "east"},
 		"for a zone that is lost":  {twoZonesOfHosts, "e1", "w3", Sites{"east": Lost}, "east"},
-		"three zones become two":   {threeZones, "s1", "w3", nil, "west"},
-		"or may":                   {threeZones, "s1", "new", nil, "east west"},
-		"a zone keeps two of five": {threeZones, "w1", "w3", nil, ""},
+		"three zones become two":   {threeZonesOfFive, "s1", "w3", nil, "west"},
+		"a zone keeps two of five": {threeZonesOfFive, "w1", "w3", nil, ""},
 	} {
-		c := must(Options{Groups: 1, Hosts: hostsNamed(test.hosts), WitnessHosts: hostsNamed(thirdSite)}.Draft(""))
+		c := must(Options{Groups: 1, Hosts: hostsNamed(test.hosts), WitnessHosts: hostsNamed(witnessSite)}.Draft(""))
 		c = must(c.withZones(hostsNamed("w3@west")...)).WithSites(test.lost)
 		for role := range 2 {
 			var seats Occupants
@@ -45,4 +48,43 @@ func TestALeaderThatHasNotReadOfAMoveWaitsForAFarVoter(t *testing.T) {
 			}
 		}
 	}
+}
+
+// stopsWithout reports whether a group's notes have nobody to wait for, with some hosts' voters at unknown hosts and others' out of reach.
+func stopsWithout(hosts string, moved, gone []string) bool {
+	c := must(Options{Groups: 1, Hosts: hostsNamed(hosts), WitnessHosts: hostsNamed(witnessSite)}.Draft(""))
+	var seats Occupants
+	var left []roster.Process
+	for slot, addr := range c.row(0) {
+		host := HostOf(addr)
+		if slices.Contains(moved, host) {
+			addr = "new-" + addr
+		}
+		if seats[slot][0] = addr; !slices.Contains(gone, host) {
+			left = append(left, roster.Process{Addr: addr})
+		}
+	}
+	return slices.ContainsFunc(c.FarSites(0, seats), func(isFar func(roster.Process) bool) bool { return !slices.ContainsFunc(left, isFar) })
+}
+
+func TestVotersAtUnknownHostsLeaveAGroupInThreeZonesAbleToLoseAnyTwo(t *testing.T) {
+	hosts := []string{"e1", "e2", "w1", "w2", "s1"}
+	for _, moved := range [][]string{{"w1"}, {"s1"}, {"w1", "w2"}, {"e1", "w1", "s1"}, hosts} {
+		for i, first := range hosts {
+			for _, second := range hosts[:i] {
+				if stopsWithout(threeZonesOfFive, moved, []string{first, second}) {
+					t.Errorf("with %v at unknown hosts, the group stops without %s and %s", moved, first, second)
+				}
+			}
+		}
+	}
+}
+
+// South's voter has moved to a new host in west.
+func TestOpenBugALeaderInThreeZonesMissesAMoveToAHostThatItHasNotReadOf(t *testing.T) {
+	openbug.Shows(t, !stopsWithout(threeZonesOfFive, []string{"s1"}, []string{"e1", "e2"}), "west saves writes alone")
+}
+
+func TestOpenBugAVoterAtAnUnknownHostLetsFewerCrashesStopACrossedGroup(t *testing.T) {
+	openbug.Shows(t, stopsWithout(twoZonesOfHosts, []string{"e1"}, []string{"e2", "e3"}), "three voters run, and the group waits for a fourth")
 }
