@@ -3,14 +3,17 @@
 package udsf
 
 import (
+	"context"
 	"fmt"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/udsfnames"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/aliases"
@@ -83,6 +86,38 @@ func TestARecordThatARepairHasStrippedKeepsItsUniqueValue(t *testing.T) {
 	g.must(204, "PUT records/1", mixed(meta))
 	g.must(204, "DELETE records/1", nothing)
 	g.must(201, "PUT records/2", mixed(meta))
+}
+
+// markedSchema stores the schema ue as a repair leaves it, and returns what makes a record that has it.
+func markedSchema(g *staged) (withIP func(string) message) {
+	g.must(201, "PUT meta-schemas/ue", document(`{"schemaId":"ue","metaTags":[{"tagName":"ip","keyType":"UNIQUE_KEY"}]}`))
+	_, err := client.Bytes(g.fleet).Patch(g.t.Context(), g.key("meta-schemas/ue"), 0, client.Tag(udsfnames.ContestedTag, "true"))
+	must(g.t, err)
+	return func(ip string) message { return mixed(`{"schemaId":"ue","tags":{"ip":["` + ip + `"]}}`) }
+}
+
+func TestUnderAMarkedSchemaARecordDoesNotTakeItsValueFromItself(t *testing.T) {
+	g, other := calmStage(t), stage(t, calmFleet(), client.Options{})
+	withIP := markedSchema(g)
+	var once sync.Once
+	g.watch(func(_ context.Context, c client.Command) func(client.Result) {
+		if c.Name == "SESSION.FIND" {
+			once.Do(func() { other.must(201, "PUT records/1", withIP("a")) })
+		}
+		return nil
+	})
+	g.must(204, "PUT records/1", withIP("a"))
+}
+
+func TestUnderAMarkedSchemaARepeatSucceedsAfterItsValueHasPassedOn(t *testing.T) {
+	g := calmStage(t)
+	withIP := markedSchema(g)
+	g.must(201, "PUT records/1", withIP("a"), requestInfo, "idempotency-key=first")
+	g.must(204, "PUT records/1", withIP("b"))
+	g.must(201, "PUT records/2", withIP("a"))
+	g.must(204, "PUT records/1", withIP("a"), requestInfo, "idempotency-key=first")
+	g.must(409, "PUT records/1", withIP("a"), requestInfo, "idempotency-key=another")
+	says(t, g.get("records/1/meta"), `"b"`)
 }
 
 // After a restore, the subscription is put back with a later version than its record has, as a rollback of the record's group leaves it.

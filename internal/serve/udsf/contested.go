@@ -31,8 +31,9 @@ func (q *request) checkValuesAreFree(k kind, s *schema, tags record.Tags) error 
 			if tag.KeyType != uniqueKey || own != nil && slices.Contains(own.TagValues(schemaTag), s.ID) && slices.Contains(own.TagValues(stored), value) {
 				continue
 			}
-			taken, err := q.hasAny(q.ctx, k.path, client.And(client.Equal(stored, value), client.Equal(schemaTag, s.ID)))
-			if taken {
+			where := client.And(client.Equal(stored, value), client.Equal(schemaTag, s.ID))
+			holders, err := q.Fleet.Find(q.ctx, client.Filter{Prefix: q.prefix + k.path, Where: where}, 2) // the item may be one by now
+			if slices.ContainsFunc(holders, func(holder client.Info) bool { return holder.Key != q.key(k, q.id) }) {
 				return errValueTaken
 			} else if err != nil {
 				return err

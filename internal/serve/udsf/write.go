@@ -124,12 +124,12 @@ func failedCondition(err error) bool {
 	return errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrExists) || errors.Is(err, client.ErrNotFound)
 }
 
-// put is replace for a change that may have been refused. An instant that is past for this copy
-// of a request may not have been for an earlier one, whose write then stands.
+// put is replace for a change that may have been refused. An instant that is past for this copy of a request,
+// or a value that is taken, may not have been for an earlier one, whose write then stands.
 func (q *request) put(k kind, c change, refusal error) (outcome, error) {
 	if refusal == nil {
 		return q.replace(k, c)
-	} else if problemOf(refusal).Status == http.StatusForbidden {
+	} else if problemOf(refusal).Status == http.StatusForbidden || errors.Is(refusal, errValueTaken) {
 		return q.unlessRepeated(k, 0, outcome{}, refusal)
 	}
 	return outcome{}, refusal
