@@ -9,26 +9,38 @@ import "github.com/zeebo/xxh3"
 // ReadStamp reads one: Key -> N.
 const ReadStamp Kind = 96
 
-// births has the stamps, by a hash of the key. It is nil until one is read, and again whenever keys arrive in bulk.
-type births [4096]uint64
+// births has the stamps that were read lately, by a 64-bit hash of the key. One that is missing begins at the counter, so forgetting is safe.
+// It is nil until one is read, and again whenever keys arrive in bulk.
+type births struct{ young, old map[uint64]uint64 }
 
-func (b *births) of(key []byte) *uint64 { return &b[xxh3.Hash(key)%uint64(len(b))] }
+// stampsPerAge bounds each map, to under 5 MiB. A stamp lasts until at least so many other keys' have been read.
+const stampsPerAge = 200_000
 
 func (s *Store) readStamp(op *Op, res *Result) Status {
 	if s.births == nil {
-		s.births = new(births)
-		for i := range s.births {
-			s.births[i] = s.counter
-		}
+		s.births = &births{young: map[uint64]uint64{}}
 	}
-	res.N = int64(*s.births.of(op.Key))
+	b, hash := s.births, xxh3.Hash(op.Key)
+	stamp, has := b.young[hash]
+	if !has {
+		if stamp, has = b.old[hash]; !has {
+			stamp = s.counter
+		}
+		if len(b.young) == stampsPerAge {
+			b.young, b.old = map[uint64]uint64{}, b.young
+		}
+		b.young[hash] = stamp
+	}
+	res.N = int64(stamp)
 	return OK
 }
 
 // noteBirth follows the creation of a key.
 func (s *Store) noteBirth(e *entry) {
 	s.absences.end(e.key)
-	if s.births != nil {
-		*s.births.of(e.key) = e.version
+	if b := s.births; b != nil {
+		hash := xxh3.Hash(e.key)
+		delete(b.young, hash)
+		delete(b.old, hash)
 	}
 }
