@@ -37,6 +37,11 @@ func (q *departures) bequest() *bequest {
 	return nil
 }
 
+// hasFence reports whether an OWNER.FENCE that may become a bequest is among some departures, all of which have been surveyed.
+func (q *departures) hasFence(upTo uint64) bool {
+	return slices.ContainsFunc(q.present(), func(c *conn) bool { return c.departure.ticket.Load() <= upTo && c.departure.survey.fence != "" })
+}
+
 // bequestPause is the time between two looks at whether a command may pass.
 const bequestPause = 10 * time.Millisecond
 
@@ -48,7 +53,7 @@ func (c *conn) passBequest(ctx context.Context, r *request, p precedence) *beque
 	}
 	for {
 		other, changed := q.obstacle(p)
-		if other == nil || other.departure.survey.fence == "" {
+		if other == nil || !q.hasFence(p.upTo) {
 			return nil
 		}
 		passing := p

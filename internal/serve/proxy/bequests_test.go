@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +70,32 @@ func TestNoCommandPassesTheWritesBehindAHungUpTakeOver(t *testing.T) {
 	}
 }
 
+func TestACommandBehindAHungUpWritePassesAHungUpTakeOverToo(t *testing.T) {
+	for _, started := range []bool{true, false} {
+		playAlone(t, func(s *stage) {
+			s.hangUpInAFence()()
+			gone, reader := s.connect(), s.connect()
+			gone.send("SET a 1")
+			gone.hangUp()
+			s.expectCalls("OWNER.FENCE", "SESSION.GET a")
+			if !started {
+				reader.send("GET a")
+				reader.expect("nothing")
+			}
+			s.answer("SESSION.GET a", "*-1")
+			if started {
+				reader.send("GET a")
+			}
+			s.answer("SESSION.GET a", "*-1")
+			s.expectCalls("OWNER.FENCE", "once SET a 1")
+			s.answer("once SET a 1", "+OK")
+			s.answer("GET a", "$1 1")
+			reader.expect("$1 1")
+			s.answer("OWNER.FENCE", "+OK")
+		})
+	}
+}
+
 // passesBoth reports whether a write is applied while a take-over is in progress, and a second waits whose program has hung up too.
 func passesBoth(s *stage, second string) bool {
 	s.hangUpInAFence()()
@@ -99,5 +126,24 @@ func TestACommandPassesTheHungUpRepeatOfATakeOverToo(t *testing.T) {
 func TestOpenBugACommandWaitsForATakeOverThatHasAnotherBehindIt(t *testing.T) {
 	playAlone(t, func(s *stage) {
 		openbug.Shows(s, !passesBoth(s, "OWNER.FENCE - another HEIR new"), "the write waited for all the handovers")
+	})
+}
+
+func TestOpenBugAConsumerThatReadsAnOwnersSessionWaitsForItsOwnEvents(t *testing.T) {
+	playAlone(t, func(s *stage) {
+		s.hangUpInAFence()()
+		s.connect().send("GET a")
+		s.answer("SESSION.GET a", ownedByOld)
+		time.Sleep(bequestPause)
+		settle()
+		s.mu.Lock()
+		waits := !slices.ContainsFunc(s.calls, func(c *call) bool { return c.text == "GET a" })
+		s.mu.Unlock()
+		s.answer("OWNER.FENCE", "+OK")
+		if waits {
+			s.answer("SESSION.GET a", ownedByNew)
+		}
+		s.answer("GET a", "$1 v")
+		openbug.Shows(s, waits, "the read waited for a handover, which goes at its consumers' pace")
 	})
 }

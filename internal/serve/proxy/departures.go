@@ -255,14 +255,14 @@ func (c *conn) queueBehindDeparted(r *request) (err error) {
 		c.makeUpForWait(r)
 	}
 	if q.holdUp(p) {
-		r.behind = p.upTo
+		r.behind, r.passes = p.upTo, p.passes
 	}
 	return err
 }
 
 // awaitTurnIn is a job's wait. It ends early only if the connection breaks, after which nothing is sent.
-func (c *conn) awaitTurnIn(hashSlots []int, behind uint64, earlier []*job) {
-	_ = c.awaitDeparted(context.Background(), precedence{upTo: behind, hashSlots: hashSlots}, false)
+func (c *conn) awaitTurnIn(hashSlots []int, r *request, earlier []*job) {
+	_ = c.awaitDeparted(context.Background(), precedence{upTo: r.behind, hashSlots: hashSlots, passes: r.passes}, false)
 	awaitJobs(earlier...)
 }
 
