@@ -72,7 +72,7 @@ var permissions = []struct {
 
 	{permission{users.Read, oneKey}, "POOL.INFO"},
 	{permission{users.Write, oneKey}, "POOL.CREATE"},
-	{permission{users.Read, oneKey | filtered}, "POOL.STRAYS"},
+	{permission{users.Read, oneKey}, "POOL.STRAYS"},             // it counts every user's
 	{permission{users.Write, oneKey | keyAsValue}, "POOL.TAKE"}, // its aliases begin with its name
 
 	// The voters' sweepers send these too.

@@ -306,3 +306,13 @@ func TestANamedUserCannotEnterAGroupThatIsClosedToAliases(t *testing.T) {
 		f.expect(w, "ALIAS.RESERVE a:alias a:key", replies[1])
 	}
 }
+
+func TestStraysAreCountedWhoeverLeftThem(t *testing.T) {
+	f := newTenancy(t, true)
+	f.backend.store.RaiseLevel(session.NewestLevel)
+	other := f.logIn("default")
+	f.expect(other, "POOL.CREATE c:ips 10.0.0.1 10.0.0.9", "OK")
+	f.expect(other, "POOL.TAKE c:ips c:key", "10.0.0.1")
+	f.expect(other, "DEL c:ips", "1")
+	f.expect(f.logIn("smf"), "POOL.STRAYS a: a:ips 10.0.0.1 10.0.0.9", "^1$")
+}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,8 +11,21 @@ import (
 	"example.com/muster/client"
 )
 
-// createPool makes the Go client's check first.
+// createsAddresses reports whether a command needs the check for strays.
+func createsAddresses(cmd *command, words [][]byte) bool {
+	return cmd.Name == "POOL.CREATE" && bytes.ContainsAny(words[2], ".:")
+}
+
+// createPool makes the Go client's check first. A departed write in any hash slot may be about to leave strays.
 func (c *conn) createPool(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
+	if createsAddresses(cmd, words) {
+		if err := c.awaitDeparted(ctx, c.precedenceIn(anywhere), true); err != nil {
+			return nil, err
+		}
+		var done func()
+		ctx, done = c.afterDeparted(ctx)
+		defer done()
+	}
 	refusal, err := asReply(c.sendRead(ctx, func() ([]byte, error) {
 		return nil, c.server.cfg.Fleet.CheckRange(ctx, string(words[1]), string(words[2]), string(words[3]))
 	}))

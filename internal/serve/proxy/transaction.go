@@ -62,6 +62,10 @@ func (c *conn) enqueue(cmd *command, words [][]byte) {
 		c.refuse("ERR " + cmd.Name + " is not allowed in a transaction through the proxy")
 		return
 	}
+	if createsAddresses(cmd, words) { // the commands before it could leave strays after the check
+		c.refuse("ERR a pool of addresses cannot be created in a transaction through the proxy")
+		return
+	}
 	words = c.own(cmd, words)
 	size := sizeOf(words) + wordCost
 	if t.bytes+size > maxQueued {

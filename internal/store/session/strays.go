@@ -4,7 +4,7 @@ package session
 // its strays, and it can gain no more. A new pool would give them out again, so clients ask every group for them before they create one.
 // Only addresses count, since numbers of different kinds share their ranges.
 
-// CountStrays counts those of other pools in a range: Key (the new pool) Value (from DefinePool) Keys (prefixes, as for Scan) -> N.
+// CountStrays counts those of other pools in a range: Key (the new pool) Value (from DefinePool) -> N.
 const CountStrays Kind = 97
 
 func (s *Store) countStrays(op *Op, res *Result) Status {
@@ -14,7 +14,7 @@ func (s *Store) countStrays(op *Op, res *Result) Status {
 	wanted := definitionOf(op.Value)
 	s.reservations.tally.pools.spaces.Scan(func(space PoolSpace, values *poolValues) bool {
 		form, pool := formAt([]byte(space[2:stemOffset])), poolOfStem([]byte(space[stemOffset:]))
-		if form != wanted.form || form.family == integers || string(pool) == string(op.Key) || !op.sees(pool) {
+		if form != wanted.form || form.family == integers || string(pool) == string(op.Key) {
 			return true
 		}
 		res.N += int64(values.reserved.between(wanted.first, wanted.last))
