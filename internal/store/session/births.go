@@ -23,7 +23,8 @@ func (s *Store) readStamp(op *Op, res *Result) Status {
 	b, hash := s.births, xxh3.Hash(op.Key)
 	stamp, has := b.young[hash]
 	if !has {
-		if stamp, has = b.old[hash]; !has {
+		stamp, has = b.old[hash]
+		if !has {
 			stamp = s.counter
 		}
 		if len(b.young) == stampsPerAge {
