@@ -198,6 +198,9 @@ func (c *Config) majorityZone(group int) (zone string, voters int) {
 
 // crossedAt returns the zone that has just three of a data group's homes, if it may be crossed there.
 func (c *Config) crossedAt(group int) string {
+	if !c.mayCross() {
+		return ""
+	}
 	if near, voters := c.majorityZone(group); voters == roster.Five.Quorum() && c.mayBeCrossedAt(near, group) {
 		return near
 	}

@@ -28,8 +28,11 @@ func (c *Config) FarSites(group int, seats Occupants) (all []func(roster.Process
 
 // mayHaveArrivedIn reports whether processes that the file does not list may cross a group at a zone where its homes do not.
 func (c *Config) mayHaveArrivedIn(near string, group int, seats Occupants) bool {
+	if !c.mayBeCrossedAt(near, group) {
+		return false
+	}
 	largest, _ := c.majorityZone(group)
-	if near == largest || !c.mayBeCrossedAt(near, group) {
+	if near == largest {
 		return false
 	}
 	var known, possible int
