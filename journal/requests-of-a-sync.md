@@ -52,6 +52,7 @@ The inode is written only because there is no journal. On a loop device, one gro
 ## Allocating a segment
 
 `fallocate` with `FALLOC_FL_KEEP_SIZE` changes nothing that a reader can see, so the format and every check are as they were. It costs a large log at most 16 MiB of room, and is left out on a disk that is nine tenths full.
+That was tried only on ext4. On XFS it at first [tripled the log's room](bugs/segments-took-three-times-their-size-on-xfs.md).
 [An earlier trial](log-writes.md) had found the same counts, and dismissed them, since it had zeros ahead to compare with. Large logs [later lost those](fewer-bytes-at-full-size.md).
 
 At 400,000 it saves a tenth of the requests, and 0.2 ms of a sync, which hardly shows in a write: see [below](#what-lost). At 800,000, with no core stolen:

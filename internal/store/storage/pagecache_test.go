@@ -19,6 +19,9 @@ type pageCache struct {
 	zeroed int64                     // bytes
 	// allocated is the bytes that were asked for ahead of their writes.
 	allocated int64
+	// ends has where the blocks of each inode end, once it has been allocated. overshoots counts the writes that passed that.
+	ends       map[uint64]int64
+	overshoots int
 	// readsAhead counts the reads of a log through handles that may read ahead.
 	readsAhead int
 }
@@ -73,6 +76,9 @@ func (f *cachedFile) ReadAt(data []byte, at int64) (int, error) {
 
 func (f *cachedFile) touch(from, to int64) {
 	info := must(f.Stat())
+	if end, ok := f.cache.ends[info.Inode]; ok && to > max(end, info.Size) {
+		f.cache.overshoots++
+	}
 	if f.cache.blocks[info.Inode] == nil {
 		f.cache.blocks[info.Inode] = map[int64]bool{}
 	}
@@ -101,7 +107,12 @@ func (f *cachedFile) Zero(from, to int64) error {
 	return f.File.Zero(from, to)
 }
 
-func (f *cachedFile) Allocate(bytes int64) { f.cache.allocated += bytes }
+func (f *cachedFile) Allocate(bytes int64) {
+	f.cache.allocated += bytes
+	if inode := must(f.Stat()).Inode; f.cache.ends != nil {
+		f.cache.ends[inode] = max(f.cache.ends[inode], bytes)
+	}
+}
 
 func (f *cachedFile) Uncache() error {
 	delete(f.cache.blocks, must(f.Stat()).Inode)
@@ -234,6 +245,32 @@ func TestOnlyALargeLogWithRoomAllocatesItsSegmentsAhead(t *testing.T) {
 		expect(t, w.dir, w.saved)
 		if cache.allocated > 0 != c.allocates {
 			t.Errorf("%+v: it allocated %d bytes ahead", c, cache.allocated)
+		}
+	}
+}
+
+// XFS would keep room for twice the file's size beyond it. Later cycles reuse spares, and outgrow them, on a disk that has become crowded.
+func TestNoWritePassesTheEndOfAFileThatWasEverAllocated(t *testing.T) {
+	for _, record := range []int{block / 8, 2 * block} { // with zeros ahead, and without
+		cache := &pageCache{FS: memfs.New(), blocks: map[uint64]map[int64]bool{}, ends: map[uint64]int64{}}
+		w := populate(t, open(cache, "data", 1))
+		w.dir.SegmentBytes, w.dir.AheadBytes, w.dir.CachedBytes = 16*block, 4*block, 0
+		for cycle := range 4 {
+			for i := range 300 {
+				last := w.saved.last()
+				r := storage.Record{Term: last.Term, Entries: entries(last.Term, last.Index+1, last.Index+1)}
+				r.Entries[0].Data = bytes.Repeat([]byte{1}, record<<cycle+i)
+				check(t, w.own.Append(r))
+				w.saved = w.saved.with(r)
+			}
+			expect(t, w.dir, w.saved)
+			at := w.saved.last()
+			check(t, w.own.Checkpoint(snapshot(at)))
+			w.saved.base, w.saved.commit, w.saved.entries = at, at.Index, nil
+			w.dir.IsCrowded = func() bool { return cycle > 0 }
+		}
+		if len(cache.ends) == 0 || cache.overshoots > 0 {
+			t.Errorf("with records of %d bytes, %d writes passed the ends of %d allocated files", record, cache.overshoots, len(cache.ends))
 		}
 	}
 }
