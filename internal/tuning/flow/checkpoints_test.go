@@ -3,6 +3,8 @@ package flow
 import (
 	"slices"
 	"testing"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 // Eight groups start together, load a state of 1.5 GB, and then take the same writes.
@@ -74,4 +76,23 @@ func TestALogThatCostsMoreThanItsLengthGetsACheckpoint(t *testing.T) {
 			t.Errorf("%s: due at first %v, then %v, and after the checkpoint %v", name, before, due, after)
 		}
 	}
+}
+
+// Each process keeps the log of the last, and is killed late in its first checkpoint.
+func TestOpenBugEachKillLateInACheckpointAddsToTheLog(t *testing.T) {
+	const state, progress, step = 1600 << 20, 0.85, 1 << 20
+	const disk = 1<<30 + 3*state
+	limits := DefaultLimits()
+	l := Load{State: state, Room: state, Settled: true}
+	for range 12 {
+		c := NewCheckpoints(&limits, 0, 0, 5)
+		if !c.Review(l) {
+			t.Fatalf("no checkpoint is due with a log of %d MiB", l.Room>>20)
+		}
+		c.Taken(0)
+		for grown := int64(0); !c.Overruns(grown, state, progress); grown += step {
+			l.Room += step
+		}
+	}
+	openbug.Shows(t, l.Room+2*state > disk, "a log of %d MiB leaves no room for a second snapshot", l.Room>>20)
 }
