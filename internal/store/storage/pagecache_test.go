@@ -119,6 +119,15 @@ func (f *cachedFile) Uncache() error {
 	return f.File.Uncache()
 }
 
+// appendBytes appends one entry of some size.
+func (w *writer) appendBytes(t *testing.T, size int) {
+	last := w.saved.last()
+	r := storage.Record{Term: last.Term, Entries: entries(last.Term, last.Index+1, last.Index+1)}
+	r.Entries[0].Data = bytes.Repeat([]byte{1}, size)
+	check(t, w.own.Append(r))
+	w.saved = w.saved.with(r)
+}
+
 func TestALargeLogLeavesThePageCacheAndItsSparesAreNotReadBack(t *testing.T) {
 	const segment, perCycle = 16 * block, 400
 	for _, large := range []bool{false, true} {
@@ -130,11 +139,7 @@ func TestALargeLogLeavesThePageCacheAndItsSparesAreNotReadBack(t *testing.T) {
 		}
 		for range 3 {
 			for i := range perCycle {
-				last := w.saved.last()
-				r := storage.Record{Term: last.Term, Entries: entries(last.Term, last.Index+1, last.Index+1)}
-				r.Entries[0].Data = bytes.Repeat([]byte{1}, 3000+7*i)
-				check(t, w.own.Append(r))
-				w.saved = w.saved.with(r)
+				w.appendBytes(t, 3000+7*i)
 			}
 			expect(t, w.dir, w.saved)
 			at := w.saved.last()
@@ -215,11 +220,7 @@ func TestOnlyALargeLogOfLargeRecordsGoesWithoutZerosAhead(t *testing.T) {
 			if i == records/2 {
 				cache.zeroed = 0 // by now it has used up its spares
 			}
-			last := w.saved.last()
-			r := storage.Record{Term: last.Term, Entries: entries(last.Term, last.Index+1, last.Index+1)}
-			r.Entries[0].Data = bytes.Repeat([]byte{1}, 1+i%2*c.record)
-			check(t, w.own.Append(r))
-			w.saved = w.saved.with(r)
+			w.appendBytes(t, 1+i%2*c.record)
 		}
 		expect(t, w.dir, w.saved)
 		if cache.zeroed > 0 != c.zeros {
@@ -257,11 +258,7 @@ func TestNoWritePassesTheEndOfAFileThatWasEverAllocated(t *testing.T) {
 		w.dir.SegmentBytes, w.dir.AheadBytes, w.dir.CachedBytes = 16*block, 4*block, 0
 		for cycle := range 4 {
 			for i := range 300 {
-				last := w.saved.last()
-				r := storage.Record{Term: last.Term, Entries: entries(last.Term, last.Index+1, last.Index+1)}
-				r.Entries[0].Data = bytes.Repeat([]byte{1}, record<<cycle+i)
-				check(t, w.own.Append(r))
-				w.saved = w.saved.with(r)
+				w.appendBytes(t, record<<cycle+i)
 			}
 			expect(t, w.dir, w.saved)
 			at := w.saved.last()
