@@ -11,7 +11,7 @@ XFS meets such a write by reserving more, here 32 MiB. It takes that back when t
 That includes every reused segment, since nothing says whether an earlier use allocated it, perhaps in another process.
 
 In the tester's case, a voter's files now take within 5 MiB of their sizes between checkpoints. The peak is 4,918 MiB for 4,338 of files. The difference comes while a snapshot is written, and goes when that ends.
-That is one run, on a busy machine that reached 4,700 of the 7,000 writes a second. Without the fix, the same load there filled two disks in 50 s.
+A second run peaked at 4,913. Both were on a busy machine that reached 4,700 of the 7,000 writes a second. Without the fix, the same load there filled two disks in 50 s.
 
 **Cost.** Mostly one more call for each segment, or none for a spare that is long enough. A short spare on a crowded disk, or in a small log, takes one for each append that lengthens it.
 
