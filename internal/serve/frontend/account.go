@@ -17,7 +17,7 @@ const (
 	loopTime     resource = iota // nanoseconds of one thread, in the current half of a turn
 	inFlight                     // the weight of the commands that the voter has
 	memory                       // bytes of unread replies, unfinished commands, transactions and watches
-	waitingInput                 // the part of that which is commands that wait for room or time; see unread.go
+	waitingInput                 // the part of that which is long inputs that wait for room or time; see unread.go
 	connections                  // that have logged in
 	splices                      // that this follower makes to its leader; see splice.go
 	resources

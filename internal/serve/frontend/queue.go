@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"example.com/muster/internal/config/priority"
 )
 
 // A turn of the loop reads clients in two halves, each with its own budget of time. First come the
@@ -16,20 +18,21 @@ type queue struct {
 	waiting []*Conn
 	// backlogged says that the account is in Service.backlog.
 	backlogged bool
-	// hasUnread says that one has been left unread (unread.go) since ResumeWaiting last began.
-	hasUnread bool
+	// highestUnread is the highest class that has been left unread (unread.go) since ResumeWaiting last began, or Auto if none has.
+	highestUnread priority.Class
 	// During ResumeWaiting, waiting[next:end] have yet to be looked at, and those that were resumed are nil.
 	next, end int
 }
 
 // A wait is a connection's part in its user's queue.
 type wait struct {
-	paused     bool   // it is in the queue
-	since      int64  // a ticket from when it joined that
-	wanted     int    // the weight of the command that it could not yet afford, if any
-	nextTurn   uint64 // it is read at most once in each turn
-	leftUnread bool   // see unread.go
-	warned     bool   // the log has said that this client does not read
+	paused      bool   // it is in the queue
+	since       int64  // a ticket from when it joined that
+	wanted      int    // the weight of the command that it could not yet afford, if any
+	nextTurn    uint64 // it is read at most once in each turn
+	leftUnread  bool   // see unread.go
+	hasCommands bool   // it was paused with input that has been read
+	warned      bool   // the log has said that this client does not read
 	// forMapUntil is when its wait for the map ends, or zero if it has not waited. See maptrust.go.
 	forMapUntil time.Duration
 	// forGrowth, unless zero, is the total of the growth in flight that it waits to see change. See growth.go.
@@ -116,7 +119,7 @@ func (s *Service) ResumeWaiting() {
 		return cmp.Compare(a.ledger.lastException.Load(), b.ledger.lastException.Load())
 	})
 	for _, a := range s.backlog {
-		a.next, a.end, a.hasUnread = 0, len(a.waiting), false
+		a.next, a.end, a.highestUnread = 0, len(a.waiting), priority.Auto
 	}
 	for more := true; more; {
 		more = false
@@ -127,7 +130,9 @@ func (s *Service) ResumeWaiting() {
 	s.backlog = slices.DeleteFunc(s.backlog, func(a *account) bool {
 		a.waiting = slices.DeleteFunc(a.waiting, func(c *Conn) bool { return c == nil || c.ending })
 		a.backlogged, a.next, a.end = len(a.waiting) > 0, 0, 0
-		a.hasUnread = a.hasUnread && a.backlogged
+		if !a.backlogged {
+			a.highestUnread = priority.Auto
+		}
 		return !a.backlogged
 	})
 }
@@ -137,8 +142,12 @@ func (s *Service) ResumeWaiting() {
 func (q *queue) resumeNext() bool {
 	for ; q.next < q.end; q.next++ {
 		c := q.waiting[q.next]
-		if !c.mayResume() {
-			q.hasUnread = q.hasUnread || c.staysUnread()
+		mayResume := c.mayResume()
+		if mayResume { // it may have been paused for lack of time, before there was any limit on input
+			c.considerLeavingUnread(0)
+		}
+		if !mayResume || c.staysUnread() {
+			c.holdBackOthers()
 			c.readAheadIfNotReading()
 			continue
 		}
@@ -175,7 +184,7 @@ func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
 		}
 	}
 	s.timeBudget = calmTimeBudget
-	if len(s.backlog) > 0 && s.isShared() || slices.ContainsFunc(s.backlog, func(a *account) bool { return a.hasUnread }) {
+	if len(s.backlog) > 0 && s.isShared() || slices.ContainsFunc(s.backlog, (*account).hasUnread) {
 		return min(wake, now+roomStep)
 	}
 	return wake
