@@ -14,6 +14,7 @@ import (
 //
 // Under either bound a group may have no more calls than are still free, which is how
 // switches share their buffers. So no group, or set of groups, can shut out the others.
+// An emergency call's group may have twice as many as are free, so it finds room that no other call can take.
 const (
 	standingShare = 8
 	standingAfter = 500 * time.Millisecond
@@ -56,11 +57,15 @@ type share struct {
 // admit counts a call as in progress, if there is room. It returns how many then are, or 0 if there is none.
 //
 // It counts the call before it judges it, or calls that arrive together could all take the last place.
-func (a *admission) admit(s *share) int64 { return a.admitWithin(s, a.bound.Load()) }
+func (a *admission) admit(s *share) int64 { return a.admitWithin(s, a.bound.Load(), 1) }
 
-func (a *admission) admitWithin(s *share, bound int64) int64 {
+// admitEmergency ignores the lower bound: the calls that have caused it are not in this one's way.
+func (a *admission) admitEmergency(s *share) int64 { return a.admitWithin(s, a.maxCalls, 2) }
+
+// admitWithin lets a group have timesFree times as many calls as are free under bound.
+func (a *admission) admitWithin(s *share, bound, timesFree int64) int64 {
 	all := a.count(s)
-	need := s.calls.Load() - 1 + all - 1
+	need := (s.calls.Load()-1)/timesFree + all - 1
 	if all > 1 && need >= bound && (need >= a.maxCalls || !s.stalled.Load()) {
 		a.release(s)
 		a.refusals.Add(1)

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 func TestOnlyAQueueThatStandsWhileItIsServedIsCutShort(t *testing.T) {
@@ -67,4 +69,23 @@ func TestCallsThatArriveTogetherDoNotExceedTheBound(t *testing.T) {
 			t.Fatalf("one group has %d calls of %d, and %d were refused", calls, a.maxCalls, a.refusals.Load())
 		}
 	}
+}
+
+// A distant group answers in clumps, and counts as stalled between them.
+func TestOpenBugTheQueueOfAGroupThatAnswersInClumpsIsNotCutShort(t *testing.T) {
+	a, s := &admission{maxCalls: 8000}, new(share)
+	a.bound.Store(a.maxCalls)
+	for round := range int(2 * longestBacklog / watchEvery) {
+		s.stalled.Store(round%4 == 3)
+		for range min(s.calls.Load(), 30) {
+			a.release(s)
+		}
+		for range 400 {
+			a.admit(s)
+		}
+		var c census
+		c.add(s)
+		a.review(time.Hour+time.Duration(round)*watchEvery, c)
+	}
+	openbug.Shows(t, s.calls.Load() > a.lowerBound(), "%d calls are in progress, and the lower bound is %d", s.calls.Load(), a.lowerBound())
 }

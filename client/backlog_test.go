@@ -140,3 +140,18 @@ func TestAStandingQueueDoesNotShutOutEmergencyCalls(t *testing.T) {
 		t.Errorf("it was refused behind %d calls", client.Stats().Calls)
 	}
 }
+
+func TestOrdinaryCallsThatFillTheBoundLeaveRoomForEmergencyCalls(t *testing.T) {
+	client := newThrottled().group.client
+	fill := func(p Priority) (calls int) {
+		for client.begin(WithPriority(t.Context(), p), &course{call: newCall([]any{"GET", "k"})}, harmless) {
+			calls++
+		}
+		return calls
+	}
+	// They too leave a third for the other groups.
+	most := client.options.MaxCalls
+	if ordinary, urgent := fill(PriorityExisting), fill(PriorityEmergency); ordinary != most/2 || urgent < most/7 || ordinary+urgent > most*2/3+1 {
+		t.Errorf("of %d, one group has %d ordinary calls and %d emergency calls", most, ordinary, urgent)
+	}
+}

@@ -66,7 +66,8 @@ type Options struct {
 	Password string
 	// MaxCalls bounds the calls in progress. Beyond it a call fails at once with
 	// ErrOverloaded. No group may have more calls than are still free, so one group
-	// gets at most half, and groups that are down leave room for the rest. The whole
+	// gets at most half, and groups that are down leave room for the rest. Emergency
+	// calls may raise a group's part to twice what is free, or two thirds. The whole
 	// bound is for outages and bursts: if more than an eighth of it stays in use while
 	// calls are being served, for six seconds, or for half a second if some are being
 	// refused, that eighth becomes the bound until the overload ends. The default is 65,536.

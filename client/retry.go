@@ -122,8 +122,8 @@ func (c *Client) begin(ctx context.Context, r *course, effect effect) bool {
 	r.call.effect, r.call.expires = effect, r.call.began+patience
 	r.call.terms = c.termsOf(ctx, r.call)
 	c.inheritDoubt(r.call)
-	if r.call.terms.class == PriorityEmergency { // the calls that have lowered the bound are not in its way
-		return c.admission.admitWithin(&r.group.share, c.admission.maxCalls) > 0
+	if r.call.terms.class == PriorityEmergency {
+		return c.admission.admitEmergency(&r.group.share) > 0
 	}
 	return c.admission.admit(&r.group.share) > 0
 }
