@@ -10,7 +10,8 @@ import (
 const ms = time.Millisecond
 
 // repeatsHome lets a long test run once. The budget is set at home in every mode.
-func repeatsHome() bool { return testMode != atHome }
+// There one goroutine does everything, so the race detector's run, which is -short, could find nothing more.
+func repeatsHome() bool { return testMode != atHome || testing.Short() }
 
 // crowd adds so many sources of one command in each millisecond.
 func (s *storm) crowd(size int) (crowd []*source) {
