@@ -6,12 +6,12 @@
 
 **Cause.** [An earlier fix](a-third-voter-arrived-before-the-file-said-so.md) took a process on an unknown host for a move to any zone, for as long as it ran. So east might have three voters, and the notes waited for one that was known to be elsewhere. Only north's was.
 
-**Fix.** In a group whose homes give no zone a majority, such a process counts as being in its slot's home zone. One on a known host still counts where it is, so a leader that has missed only the move is protected as before.
+**It is open.** The file and the roster look the same after such a restart as after a move to a host that the leader has not read of. The port does not tell them apart, since a move may keep it.
 
-**What is left.** The file and the roster look the same after such a restart as after a move to a host that the leader has not read of. So each layout keeps one risk:
-- In three zones, a leader that has missed both a new host and a move to it does not wait for a far voter, as in release 7. It takes a change to two zones for such a move to give one its third voter.
-- Where a zone has the majority, an ordinary `host remove` can pass that on, so an unknown host still counts as any zone. That prevents a loss, and the cost is that fewer crashes stop the group.
+**A fix that was undone.** In a group whose homes give no zone a majority, 498bddeb counted such a process as being in its slot's home zone. The tester's script then passed.
+But a leader that had missed both a new host and a move to it no longer waited for a far voter, as in release 7, so one zone could save writes alone. A test's case had to go for that, and a second reader (a model) found it weaker.
+The outage is much easier to reach than that loss. But when the two conflict a group must wait, so the rule and the case are back.
 
-**Not chosen.** The port does not tell the two apart, since a move may keep it. A process could state its zone, or a move could wait until the group's hosts have the file. Either may close both gaps, and neither has been tried.
+**To try.** A process could state its zone, or a move could wait until the group's hosts have the file. Either may end the outage without the loss.
 
-**Tests.** `TestVotersAtUnknownHostsLeaveAGroupInThreeZonesAbleToLoseAnyTwo`. What is left has `TestOpenBugALeaderInThreeZonesMissesAMoveToAHostThatItHasNotReadOf` and `TestOpenBugAVoterAtAnUnknownHostLetsFewerCrashesStopACrossedGroup`.
+**Tests.** `TestOpenBugVotersAtUnknownHostsLetOneCrashStopAGroupInThreeZones` and `TestOpenBugAVoterAtAnUnknownHostLetsFewerCrashesStopACrossedGroup`.

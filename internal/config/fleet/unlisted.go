@@ -8,9 +8,7 @@ import (
 )
 
 // A voter's fleet.toml may be older than its roster. A move always gives its voter a new address, so a process at an address that
-// the file does not list may have come by a move that this voter has not read of.
-// A host that is unknown too may be a new one in any zone, or one that an operator has given to `serve --host`. Where a zone has the
-// group's majority, it counts as any zone. Elsewhere it counts as its slot's home, so that the group survives any two crashes.
+// the file does not list may have come by a move that this voter has not read of. If its host is unknown too, it may be in any zone.
 
 // Occupants has the addresses of each slot's voter and learner. Either may be empty.
 type Occupants = roster.BySlot[[2]string]
@@ -42,9 +40,6 @@ func (c *Config) mayHaveArrivedIn(near string, group int, seats Occupants) bool 
 		for _, addr := range seats[v.Slot] {
 			if addr == "" {
 				continue
-			}
-			if largest == "" && c.HostAt(addr).Zone == "" {
-				addr = c.Addr(v.Group, v.Slot)
 			}
 			h := c.HostAt(addr)
 			arrived := !slices.Contains(c.Places(v), addr) && !isFarFrom(near, h)

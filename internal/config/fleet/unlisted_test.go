@@ -26,6 +26,7 @@ func TestALeaderThatHasNotReadOfAMoveWaitsForAFarVoter(t *testing.T) {
 		"within its zone":          {twoZonesOfHosts, "w1", "w3", nil, "east"},
 		"for a zone that is lost":  {twoZonesOfHosts, "e1", "w3", Sites{"east": Lost}, "east"},
 		"three zones become two":   {threeZonesOfFive, "s1", "w3", nil, "west"},
+		"or may":                   {threeZonesOfFive, "s1", "new", nil, "east west"},
 		"a zone keeps two of five": {threeZonesOfFive, "w1", "w3", nil, ""},
 	} {
 		c := must(Options{Groups: 1, Hosts: hostsNamed(test.hosts), WitnessHosts: hostsNamed(witnessSite)}.Draft(""))
@@ -67,22 +68,8 @@ func stopsWithout(hosts string, moved, gone []string) bool {
 	return slices.ContainsFunc(c.FarSites(0, seats), func(isFar func(roster.Process) bool) bool { return !slices.ContainsFunc(left, isFar) })
 }
 
-func TestVotersAtUnknownHostsLeaveAGroupInThreeZonesAbleToLoseAnyTwo(t *testing.T) {
-	hosts := []string{"e1", "e2", "w1", "w2", "s1"}
-	for _, moved := range [][]string{{"w1"}, {"s1"}, {"w1", "w2"}, {"e1", "w1", "s1"}, hosts} {
-		for i, first := range hosts {
-			for _, second := range hosts[:i] {
-				if stopsWithout(threeZonesOfFive, moved, []string{first, second}) {
-					t.Errorf("with %v at unknown hosts, the group stops without %s and %s", moved, first, second)
-				}
-			}
-		}
-	}
-}
-
-// South's voter has moved to a new host in west.
-func TestOpenBugALeaderInThreeZonesMissesAMoveToAHostThatItHasNotReadOf(t *testing.T) {
-	openbug.Shows(t, !stopsWithout(threeZonesOfFive, []string{"s1"}, []string{"e1", "e2"}), "west saves writes alone")
+func TestOpenBugVotersAtUnknownHostsLetOneCrashStopAGroupInThreeZones(t *testing.T) {
+	openbug.Shows(t, stopsWithout(threeZonesOfFive, []string{"w1", "w2"}, []string{"s1"}), "four voters run, and the group waits for the fifth")
 }
 
 func TestOpenBugAVoterAtAnUnknownHostLetsFewerCrashesStopACrossedGroup(t *testing.T) {
