@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -105,9 +106,9 @@ func TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot(t *testing.T) {
 	}
 }
 
-func TestASessionPastItsDateIsNotCountedCopiedOrMoved(t *testing.T) {
-	const ended = 20000 // more than one date fires
-	source, target, m := newestStore(), newestStore(), lowerHalf()
+// storePastADate has so many sessions whose date has passed, most with timers that have yet to fire, and one that lives.
+func storePastADate(t *testing.T, ended int) *Store {
+	source := newestStore()
 	source.Advance(time.Second)
 	do(source, Op{Kind: Subscribe, Key: []byte("charging")})
 	for i := range ended {
@@ -119,9 +120,17 @@ func TestASessionPastItsDateIsNotCountedCopiedOrMoved(t *testing.T) {
 	if source.sessions.len() < ended/2 {
 		t.Fatalf("only %d are left", source.sessions.len())
 	}
-	if n := do(source, Op{Kind: Count}).N; n != 1 {
-		t.Errorf("%d sessions are counted", n)
-	}
+	return source
+}
+
+func TestOpenBugASessionPastItsDateIsCounted(t *testing.T) {
+	n := do(storePastADate(t, 20000), Op{Kind: Count}).N
+	openbug.Shows(t, n != 1, "%d sessions are counted", n)
+}
+
+func TestASessionPastItsDateIsNotCopiedOrMoved(t *testing.T) {
+	const ended = 20000 // more than one date fires
+	source, target, m := storePastADate(t, ended), newestStore(), lowerHalf()
 	export := source.Export()
 	if piece := string(export.Next(nil)); export.Sessions != 1 || strings.Contains(piece, "ended") || !strings.Contains(piece, "later") {
 		t.Errorf("an export counts %d sessions, and begins with %d bytes", export.Sessions, len(piece))

@@ -39,7 +39,7 @@ func (s *Store) resolve(op *Op, res *Result) Status {
 }
 
 func (s *Store) count(_ *Op, res *Result) Status {
-	res.N = int64(s.liveSessions())
+	res.N = int64(s.Len()) // liveSessions would let a flood of these stall the leader
 	return OK
 }
 

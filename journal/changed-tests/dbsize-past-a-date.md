@@ -1,0 +1,4 @@
+# `DBSIZE` past a date
+
+[The fix for `DBSIZE` was undone](../bugs/a-move-brings-back-a-key-past-its-date.md), since it let one client stall a leader.
+The demand on the count in `TestASessionPastItsDateIsNotCountedCopiedOrMoved` is now `TestOpenBugASessionPastItsDateIsCounted`, which is expected to fail. The other demands are unchanged, in `TestASessionPastItsDateIsNotCopiedOrMoved`.
