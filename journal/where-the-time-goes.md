@@ -2,7 +2,7 @@
 <!-- topic: speed -->
 
 **The carrier does not hold at full size on one machine.** Its requests wait for a core, and once checkpoints begin, for a disk that takes only 380 MB a second of fresh blocks. No answer was wrong.
-[The latest table](#after-the-changes) is last.
+[Release 7's table](#after-the-changes) is last, and [a later page](the-carrier-through-its-checkpoints.md) has release 8's.
 
     tools/measure/targets.sh carrier --account 600000,850000 --duration 25s --timeline
 
