@@ -150,6 +150,7 @@ and for [each series of runs](runs).
 - [a-leaders-own-time](a-leaders-own-time.md): A leader's own time is spread too thin to cut much
 - [aligned-rounds](aligned-rounds.md): Aligned rounds, and what else shortens a receipt
 - [benchmark-values](benchmark-values.md): What the benchmark's values hold
+- [bursty-and-four](bursty-and-four.md): What made `bursty` and `four` worse than in release 6
 - [checkpoint-turns](checkpoint-turns.md): Checkpoints take turns
 - [compression](compression.md): Compressing entries and snapshots
 - [eight-groups](eight-groups.md): The carrier has eight groups
@@ -179,6 +180,7 @@ and for [each series of runs](runs).
 - [standard-load](standard-load.md): The standard load, and the floor
 - [starved-witnesses](starved-witnesses.md): Fewer rounds do not feed a starved witness
 - [stretching](stretching.md): Stretching rounds on a crowded machine
+- [the-carrier-through-its-checkpoints](the-carrier-through-its-checkpoints.md): The carrier holds through its checkpoints, but not at 15 ms
 - [what-every-copy-pays](what-every-copy-pays.md): What each of the five copies pays for a command
 - [what-is-left-to-trim](what-is-left-to-trim.md): What is left to trim in a command
 - [where-the-time-goes-on-separate-machines](where-the-time-goes-on-separate-machines.md): Where the time goes on separate machines
