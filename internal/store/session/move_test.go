@@ -125,6 +125,9 @@ func storePastADate(t *testing.T, ended int) *Store {
 
 func TestOpenBugASessionPastItsDateIsCounted(t *testing.T) {
 	n := do(storePastADate(t, 20000), Op{Kind: Count}).N
+	if n < 1 || n > 20001 {
+		t.Fatalf("%d sessions are counted, of 20,001 that were stored", n)
+	}
 	openbug.Shows(t, n != 1, "%d sessions are counted", n)
 }
 
