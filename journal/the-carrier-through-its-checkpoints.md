@@ -32,6 +32,7 @@ Every voter finished a checkpoint over the three steps together, but not within 
 | `forty` | 134, 80, 104 | 25, 26, 29 | met. Release 7 has had 24 to 33 on other days |
 | `crowd` | 16.0, 17.8, 19.7 | 17.4, 17.7, 17.3 | met |
 | `peak` | 16.8, 19.5, 17.0 | 18.7, 18.7, 17.3 | within the old range |
+| `storm`, emergency writes' p99 | 80, 89, 64 | 39, 60, 82 | met. None failed, and the first second sets it |
 | `bursty` and `four` | | | [both **missed**](bursty-and-four.md) |
 
 The small rows ran for 5 s, in turn, with at most 0.4 cores stolen, and no call failed.
@@ -59,6 +60,27 @@ At 850,000 a write spent 23/99 ms in its leader, and then 36/191. The rest was a
 3. **Memory, perhaps.** The voters end with 112 GiB of the machine's 128, and the later windows are mostly worse. That was not tested.
 4. **At 400,000, the path itself.** [With no syncs at all](requests-of-a-sync.md#what-stands-in-the-way), the p99 was 15.
 5. **For a restart, one core applies the log.** Seven seconds would take checkpoints every 80 s again.
+
+## Each change by itself
+Each build adds to the one above it, and ran three times in turn, as `carrier --sessions 50000 --rate 600000 --duration 5s`. No call failed. The bytes include the loading.
+The third turn lost 0.4 to 5 cores to the host, and had p99s of 28 to 256, so the times are of the first two. In the first, the machine was slower for six rows, with nothing stolen.
+
+| build | adds | GB written | servers + client, µs | write p50/p99 |
+|---|---|---|---|---|
+| 07abe896 | | 7.5, 7.7, 7.3 | 25+11, 24+11, 24+11 | 13.6/26, 12.4/22 |
+| d3eec34c | level 8's fixes of bugs | 7.6, 7.5, 7.3 | 26+12, 24+11, 25+11 | 15.3/29, 13.8/27 (0.7 stolen) |
+| 930127fe | Huffman codes | **6.1, 6.3, 5.9** | 26+12, 25+11, 25+11 | 15.2/31, 12.8/24 |
+| 28444b33 | one decoding in followers | 6.3, 6.3, 6.0 | 26+12, 25+11, 25+11 | 15.2/32, 12.7/23 |
+| cf66586a | cheaper replies and generator; the scrub | 6.3, 6.3, 6.0 | 27+12, 24+11, 25+11 | 15.4/34, 12.5/24 |
+| edca2a1c | packed digits; cheaper expanding | **5.9, 5.8, 5.7** | 26+13, 24+11, 25+11 | 16.2/64, 12.7/24 |
+| 63da1231 | checkpoints in turns | 5.8, 5.8, 5.8 | 27+12, 24+11, 25+11 | 16.4/53, 12.4/23 |
+| 5d97b010 | the admission of work | 5.8, 5.8, 5.9 | 27+12, 24+11, 25+11 | 15.6/33, 12.0/22 |
+| aa2a36a0 | a cheaper client | 6.0, 5.7, 5.9 | 25+10, 24+11, 25+11 | 11.6/22, 12.2/23 |
+| 32921b49 | porters woken sooner | 5.9, 5.7, 6.0 | 24+10, 24+11, 26+11 | 11.8/22, 12.0/22 |
+| 7a1baaf6 | the rest | 5.8, 5.8, 5.8 | 24+11, 25+11, 26+11 | 11.9/23, 11.9/22 |
+
+**Only the bytes show: a fifth from Huffman codes, and 6% from digits.** No saving of CPU is larger than the noise, so those rest on the counts of instructions and the profiles in their own pages.
+So short a run has no large log and no slow spell. The gains of checkpoints, allocation and admission were therefore measured only in smaller trials, and not apart at full size.
 
 ## What gained nothing
 Each ran three times in turn, as `carrier --sessions 200000 --duration 15s` on 2d417fb8. No call failed. Brackets give the cores that were stolen, where over 0.3.

@@ -1,6 +1,6 @@
 # The testers of the speed work
 
-Four testers (models) had 15 to 35 minutes each, on a few crowded cores, with real processes. **None saw a saved write lost.** They found 15 bugs, about half of them in that day's own changes, and each has a file in `journal/bugs` or an entry in the known issues. The mends have had no tester.
+Four testers (models) had 15 to 35 minutes each, on a few crowded cores, with real processes. **None saw a saved write lost.** They found 15 bugs, most of them in the newest changes, and each has a file in `journal/bugs` or an entry in the known issues. The mends have had no tester.
 
 | part | what held |
 |---|---|
