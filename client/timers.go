@@ -11,7 +11,7 @@ type Timer struct {
 	Name string // up to 128 bytes
 	// After counts as a TTL does: it stands still while its group is down, and is proof against wrong clocks.
 	After time.Duration
-	// At, if set, is used in place of After. It goes by the wall clock of the group's leader, whatever has happened meanwhile.
+	// At, if set, is used in place of After. It waits until three of the group's five wall clocks have reached it, whatever has happened meanwhile.
 	At time.Time
 	// Every, if set, repeats the timer. It is at least 10 ms. The timer then fires so many Times in all, or for ever if that is zero.
 	Every time.Duration
