@@ -21,7 +21,7 @@ To go by the roster's seat was not chosen: what a far voter has stored never fal
 
 **A leader that had not read of the move** lacked the rule. On real processes, west's two hosts could not take the new file, since their `lock.bundle` was held. One of their voters led, west was cut off from the other data hosts, and it confirmed all of 100 writes of 200 KB.
 A move always gives its voter a new address. So a leader now takes a voter or a learner at an address that its file does not list for a move, and one on an unknown host for a move to any zone. The same run then confirms one write, which the witnesses' tails hold.
-Learners count so that the rule is in force before the seat changes. The cost is that a process started by hand at such an address has the same effect. Heirs and the stand-ins of `site lose` are listed, and do not. That cost [is an open bug](voters-at-unknown-hosts-let-one-crash-stop-a-group.md).
+Learners count so that the rule is in force before the seat changes. The cost is that a process started by hand at such an address has the same effect. Heirs and the stand-ins of `site lose` are listed, and do not. That cost [was a bug of its own](voters-at-unknown-hosts-let-one-crash-stop-a-group.md).
 To have the moved voter tell the leader was not chosen: what a far voter has stored never falls, so the leader could have counted the wrong zone before it heard.
 
 **Tests.** `TestAGroupWaitsForAFarVoterBeforeAZoneGetsItsThird`, `TestARunningVoterLearnsThatAMoveHasBegun`, `TestALeaderThatHasNotReadOfAMoveWaitsForAFarVoter`, `TestAMoveThatPassesTheMajorityOnWaitsForBothZones` and `sim.TestASiteThatAMoveHasGivenTheMajorityWaitsForTheOther`.

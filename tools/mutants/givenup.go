@@ -69,6 +69,12 @@ var givenUpMutants = []mutant{
 	{"a witness is given up though it would not wait for the first zone", "operate/sites.TestAWitnessThatWouldNotWaitForTheFirstZoneIsNotGivenUp", []edit{
 		{"operate/sites/takeover.go", "l.checkHeldBack(g); err != nil", "l.checkHeldBack(g); false"},
 	}},
+	{"a voter that was started by hand is taken for a move", "TestTheRosterSaysWhichVotersWereStartedByHand", []edit{
+		{"protocol/voter/contest.go", ", ByHand: c.ByHand}", "}"},
+	}},
+	{"a roll call forgets which voters were started by hand", "TestTheRosterSaysWhichVotersWereStartedByHand", []edit{
+		{"protocol/voter/rollcall.go", " ByHand: a.ByHand,", ""},
+	}},
 	{"a zone is given up though it has begun an era", "operate/sites.TestAZoneThatHasBegunAnEraIsNotGivenUp", []edit{
 		{"operate/sites/takeover.go", "return t.checkOwners(g, part.Survey)", "return nil"},
 	}},

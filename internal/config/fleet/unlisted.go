@@ -9,9 +9,26 @@ import (
 
 // A voter's fleet.toml may be older than its roster. A move always gives its voter a new address, so a process at an address that
 // the file does not list may have come by a move that this voter has not read of. If its host is unknown too, it may be in any zone.
+// But a moved voter's own file has its host. So a process whose file does not says so, and is not taken for a move.
 
 // Occupants has the addresses of each slot's voter and learner. Either may be empty.
 type Occupants = roster.BySlot[[2]string]
+
+// IsByHand reports whether a slot's process at an address is on a host that this file of a fleet with zones does not know.
+func (c *Config) IsByHand(v Voter, addr string) bool {
+	return len(c.Zones) > 0 && c.HostAt(addr).Zone == "" && !slices.Contains(c.Places(v), addr)
+}
+
+// OccupantsOf returns a seat's addresses. A process that was started by hand counts as being at its home, until the file gives its host a zone.
+func (c *Config) OccupantsOf(group int, seat *roster.Seat) [2]string {
+	addrOf := func(o *roster.Occupant) string {
+		if o.ByHand && c.HostAt(o.Addr).Zone == "" && o.Slot < len(c.row(group)) {
+			return c.Addr(group, o.Slot)
+		}
+		return o.Addr
+	}
+	return [2]string{addrOf(&seat.Voter), addrOf(&seat.Learner)}
+}
 
 // FarSites returns what tells the far voters from each zone that has, or may be getting, the third of a group's voters. Its notes wait for all.
 func (c *Config) FarSites(group int, seats Occupants) (all []func(roster.Process) bool) {

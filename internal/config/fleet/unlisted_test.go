@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/roster"
 )
 
@@ -61,17 +60,41 @@ func stopsWithout(hosts string, moved, gone []string) bool {
 		if slices.Contains(moved, host) {
 			addr = "new-" + addr
 		}
-		if seats[slot][0] = addr; !slices.Contains(gone, host) {
+		voter := roster.Occupant{Process: roster.Process{Slot: slot, Addr: addr}, ByHand: c.IsByHand(Voter{0, slot}, addr)}
+		seats[slot] = c.OccupantsOf(0, &roster.Seat{Voter: voter})
+		if !slices.Contains(gone, host) {
 			left = append(left, roster.Process{Addr: addr})
 		}
 	}
 	return slices.ContainsFunc(c.FarSites(0, seats), func(isFar func(roster.Process) bool) bool { return !slices.ContainsFunc(left, isFar) })
 }
 
-func TestOpenBugVotersAtUnknownHostsLetOneCrashStopAGroupInThreeZones(t *testing.T) {
-	openbug.Shows(t, stopsWithout(threeZonesOfFive, []string{"w1", "w2"}, []string{"s1"}), "four voters run, and the group waits for the fifth")
+func TestVotersAtUnknownHostsDoNotLetOneCrashStopAGroupInThreeZones(t *testing.T) {
+	if stopsWithout(threeZonesOfFive, []string{"w1", "w2"}, []string{"s1"}) {
+		t.Error("four voters run, and the group waits for the fifth")
+	}
 }
 
-func TestOpenBugAVoterAtAnUnknownHostLetsFewerCrashesStopACrossedGroup(t *testing.T) {
-	openbug.Shows(t, stopsWithout(twoZonesOfHosts, []string{"e1"}, []string{"e2", "e3"}), "three voters run, and the group waits for a fourth")
+func TestAVoterAtAnUnknownHostDoesNotLetFewerCrashesStopACrossedGroup(t *testing.T) {
+	if stopsWithout(twoZonesOfHosts, []string{"e1"}, []string{"e2", "e3"}) {
+		t.Error("three voters run, and the group waits for a fourth")
+	}
+}
+
+func TestOnlyAProcessWhoseOwnFileLacksItsHostCountsAsAtHome(t *testing.T) {
+	old := must(Options{Groups: 1, Hosts: hostsNamed(threeZonesOfFive), WitnessHosts: hostsNamed(witnessSite)}.Draft(""))
+	latest := must(old.withZones(hostsNamed("new@west")...))
+	for _, test := range []struct {
+		own, leaders *Config
+		want         string
+	}{
+		{old, old, old.Addr(0, 0)},
+		{latest, old, "new:9000"}, // a move that the leader has not read of
+		{old, latest, "new:9000"},
+	} {
+		o := roster.Occupant{Process: roster.Process{Addr: "new:9000"}, ByHand: test.own.IsByHand(Voter{}, "new:9000")}
+		if got := test.leaders.OccupantsOf(0, &roster.Seat{Voter: o, Learner: o}); got != [2]string{test.want, test.want} {
+			t.Errorf("it counts as being at %v, want %s", got, test.want)
+		}
+	}
 }

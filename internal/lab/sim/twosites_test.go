@@ -287,3 +287,27 @@ func TestAnOperatorsSurveyDoesNotWaitForALostSite(t *testing.T) {
 		w.Require("one without the east is short", took() < second)
 	})
 }
+
+func TestTheRosterSaysWhichVotersWereStartedByHand(t *testing.T) {
+	play(t, scriptSeeds(), func(w *World) {
+		serving(w)
+		voters := bySlot(w)
+		wantOnlyTheFirst := func() {
+			seated(w, voters...)
+			for slot, seat := range w.Roster().Seats.All() {
+				w.Require("just that voter has the mark", seat.Voter.ByHand == (slot == 0))
+			}
+		}
+		boot := func(slot int) {
+			w.ByHand = slot == 0
+			restart(&voters[slot])
+		}
+		boot(0)
+		wantOnlyTheFirst()
+		kill(voters...)
+		for slot := range voters {
+			boot(slot)
+		}
+		wantOnlyTheFirst()
+	})
+}

@@ -22,6 +22,8 @@ type Occupant struct {
 	// Unvouched marks a witness's process that does not yet speak for the first of two zones. See [Places.IsUnvouched].
 	// An older build does not keep it.
 	Unvouched bool `json:"unvouched,omitzero"`
+	// ByHand marks a process whose own fleet.toml does not know its host, so no move has brought it. An older build does not keep it.
+	ByHand bool `json:"by_hand,omitzero"`
 }
 
 // Exists reports whether the place is taken. Generations start at 1.

@@ -53,7 +53,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 		return !l.waits.Contested[h.Slot] && from.Displaces(h.Process) &&
 			l.beat.FellSilent(heard.heardAt, heard.disconnected)
 	})
-	claimant := roster.Occupant{Process: from, Generation: seat.Issued + 1, Seal: c.Seal, Level: c.Level}
+	claimant := roster.Occupant{Process: from, Generation: seat.Issued + 1, Seal: c.Seal, Level: c.Level, ByHand: c.ByHand}
 	ruling := &message.Ruling{Claimant: from.Boot, Changes: c.Changes}
 	awaitsLearner := false
 	switch {

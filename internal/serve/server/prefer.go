@@ -24,7 +24,7 @@ func (s *server) followPreference() {
 	if _, _, r := s.voter.Leadership(); r != nil {
 		for slot := range r.Slots() {
 			by.seated[slot] = r.Seats[slot].Voter.Addr
-			by.seats[slot] = [2]string{by.seated[slot], r.Seats[slot].Learner.Addr}
+			by.seats[slot] = by.layout.OccupantsOf(s.cfg.Group, &r.Seats[slot])
 		}
 	}
 	if by == s.preferredBy {
