@@ -10,6 +10,6 @@
 | `POOL.STRAYS` left out pools beyond the user's prefixes | It counts them all | A reader can learn which addresses are others' strays |
 | The old pool's `DEL` was in a hung-up pipeline, in another hash slot | The check waits for departed writes in every hash slot | That wait |
 
-**What is left.** The tester saw once that IPv6 prefixes of another length are not counted.
+**A fourth way.** IPv6 prefixes of another length were not counted. The range is now worked out in each length that has strays (`session.TestStraysAreCountedWhateverTheLengthOfTheirPrefixes`).
 
 **Tests.** `proxy.TestATransactionCannotCreateAPoolOfAddresses`, `frontend.TestStraysAreCountedWhoeverLeftThem` and `proxy.TestARangeIsCheckedAfterTheWritesOfAProgramThatHasHungUp`. Each fails without its fix.

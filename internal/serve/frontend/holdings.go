@@ -1,11 +1,9 @@
 package frontend
 
 import (
-	"bytes"
-	"cmp"
+	"sync"
 	"time"
 
-	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )
 
@@ -14,93 +12,90 @@ import (
 const (
 	// reserveShare is the part of the store that is kept.
 	reserveShare = 16
-	// A sample takes about half a millisecond, and is taken only while the store is nearly full.
+	// A sample takes up to a millisecond or two, and is taken only while the store is nearly full.
 	sampleSize, sampleEvery = 4096, time.Second
 )
 
-// A holding is what was last estimated of one user.
+// A holding is what is known of one user's part of the store.
 type holding struct {
-	most  bool
-	until time.Duration
+	session.Holding // as it was last estimated, with the replies
+	until           time.Duration
+	ids             recentIDs
 }
+
+// recentIDs counts the writes with IDs whose replies are still remembered, as far as this voter took them. Any thread may use it.
+type recentIDs struct {
+	mu sync.Mutex
+	// spans are the latest, each of which lasts for an eighth of the time for which a reply is kept.
+	spans [9]struct{ number, ids int64 }
+}
+
+// add returns the count.
+func (r *recentIDs) add(ids int, now, window time.Duration) (all int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	spans := int64(len(r.spans))
+	number := int64(now / (session.IDMemory(window) / time.Duration(spans-1)))
+	latest := &r.spans[number%spans]
+	if latest.number != number {
+		latest.number, latest.ids = number, 0
+	}
+	latest.ids += int64(ids)
+	for _, span := range r.spans {
+		if span.number > number-spans {
+			all += span.ids
+		}
+	}
+	return all
+}
+
+// countIDs follows so many writes with IDs.
+func (c *Conn) countIDs(ids int) {
+	if ids > 0 && c.user.Limited() {
+		c.account.home.holding.ids.add(ids, c.service.clock, c.service.cfg.IDWindow)
+	}
+}
+
+// lessReserve returns what may be had of a limit by a user who holds most.
+func lessReserve(limit int64) int64 { return limit - limit/reserveShare }
 
 // storeLimit returns the size of store at which c's writes that grow it get OOM.
 func (c *Conn) storeLimit(used int64) int64 {
 	limit := c.service.maxBytes()
-	if lower := limit - limit/reserveShare; used >= lower && c.user.Limited() && c.holdsMost() {
+	if lower := lessReserve(limit); used >= lower && c.holding().Bytes > 0 {
 		return lower
 	}
 	return limit
 }
 
-func (c *Conn) holdsMost() bool {
-	s, h := c.service.visit(), &c.account.home.holding
-	now := c.service.clock
-	if now < h.until {
-		return h.most
+// lacksRows reports whether the sessions, or the reservations, have taken all but the reserve of their rows.
+func (s *Service) lacksRows() (forSessions, forReservations bool) {
+	sessions, reservations := s.cfg.Backend.Sessions().Rows()
+	return int64(sessions) >= lessReserve(s.maxRows), int64(reservations) >= lessReserve(s.maxRows)
+}
+
+// holdsLastRows reports whether a write may add to a table whose reserve is kept from c.
+func (c *Conn) holdsLastRows(write *session.Op) bool {
+	forSessions, forReservations := c.service.lacksRows()
+	sessions, reservations := c.service.cfg.Backend.Sessions().MayAdd(write)
+	return forSessions && sessions && c.holding().Sessions > 0 || forReservations && reservations && c.holding().Reservations > 0
+}
+
+// holding is zero for a user from whom nothing is kept.
+func (c *Conn) holding() session.Holding {
+	s, h, now := c.service.visit(), &c.account.home.holding, c.service.clock
+	if !c.user.Limited() {
+		return session.Holding{}
+	} else if now < h.until {
+		return h.Holding
 	}
-	lead := 0
+	h.Holding, h.until = session.Holding{}, now+sampleEvery
 	if s.users.HasWriterBeside(c.user) {
-		for key, bytes := range s.cfg.Backend.Sessions().Sample(sampleSize, int(s.turn)) {
-			if !c.user.Reaches(key) {
-				bytes = -bytes
-			}
-			lead += bytes
-		}
+		store := s.cfg.Backend.Sessions()
+		replies := store.ReplyMemory()
+		own := min(h.ids.add(0, now, s.cfg.IDWindow)*session.ReplyMemoryBytes, replies)
+		h.Holding = store.HoldingOf(c.user.Reaches, sampleSize, int(s.turn))
+		h.Bytes += own - (replies - own)
 	}
-	*h = holding{most: lead > 0, until: now + sampleEvery}
-	return h.most
-}
-
-const tooManyFences = resp.Failure("ERR this user has its share of the group's fences: " +
-	"send OWNER.UNFENCE for owners that are gone for good, and give new fences a TTL")
-
-// judgeFence refuses a user with prefixes a new fence once it has as many as there are places left for its neighbours.
-func (c *Conn) judgeFence(op *session.Op) resp.Failure {
-	if op.Kind != session.FenceOwner || !c.user.Limited() {
-		return ""
-	}
-	store := c.service.cfg.Backend.Sessions()
-	if store.Fences() < session.MaxFencedOwners/2 || !c.service.users.HasWriterBeside(c.user) || !store.AddsFence(op) {
-		return ""
-	}
-	if all, own := store.FencesThatHold(c.user.Reaches); own == 0 || own < session.MaxFencedOwners-all {
-		return ""
-	}
-	return tooManyFences
-}
-
-const tooManyConsumers = resp.Failure("ERR this user has its share of the group's consumers: unsubscribe one that is gone")
-
-// judgeConsumer keeps the last places for consumers from a user with prefixes that has most of them.
-func (c *Conn) judgeConsumer(op *session.Op) resp.Failure {
-	if op.Kind != session.Subscribe || !c.user.Limited() || !c.service.users.HasWriterBeside(c.user) {
-		return ""
-	}
-	names, own := c.service.cfg.Backend.Sessions().Consumers(op.Flags), 0
-	for _, name := range names {
-		if bytes.Equal(name, op.Key) {
-			return ""
-		} else if c.user.Reaches(name) {
-			own++
-		}
-	}
-	if len(names) < session.MaxConsumers-session.MaxConsumers/reserveShare || 2*own <= len(names) {
-		return ""
-	}
-	return tooManyConsumers
-}
-
-// judgePlace is for a write that may take one of a fixed number of places.
-func (c *Conn) judgePlace(op *session.Op) resp.Failure {
-	return cmp.Or(c.judgeFence(op), c.judgeConsumer(op))
-}
-
-func (c *Conn) judgePlaces(t *transaction) (refusal resp.Failure) {
-	for _, q := range t.queue {
-		if q.call != nil && refusal == "" {
-			refusal = c.judgePlace(&q.call.Op)
-		}
-	}
-	return refusal
+	return h.Holding
 }

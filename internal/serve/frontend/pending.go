@@ -73,6 +73,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 		giveUp(tooLate)
 	case res.Status == session.Revoked && a.command.Kind != session.Atomic: // as any write of a transaction can be
 		giveUp(resp.Revoked())
+	case res.Status == session.Uncounted:
+		giveUp("TRYAGAIN many keys have just passed their date, and are still being counted")
 	case res.Status == session.OldCursor:
 		giveUp(resp.OldCursor)
 	case res.Status == session.AliasesClosed:

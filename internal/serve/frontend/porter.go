@@ -33,6 +33,8 @@ type common struct {
 	home *Service
 	lock sync.Locker // the voter's
 	now  func() time.Duration
+	// maxRows is session.MaxSessions, except in tests.
+	maxRows int64
 
 	sampling atomic.Int32 // how many of the samplers are in use
 	samplers [maxSamplers]atomic.Pointer[sampler]

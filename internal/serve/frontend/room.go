@@ -34,6 +34,8 @@ func (c *Conn) hasRoom(write *session.Op) bool {
 	switch kind := write.Kind; {
 	case s.cfg.MemoryShort != nil && s.cfg.MemoryShort() && !kind.Frees() && !s.onlyRenews(write):
 		return false
+	case c.holdsLastRows(write):
+		return false
 	case used < limit:
 		return true
 	case len(write.Value) > 0 && !write.OnlyRemoves() && !kind.Anchored(), kind.Adds():

@@ -193,6 +193,7 @@ type Service struct {
 	accounts         map[string]*account
 	tally            // the sum of theirs
 	unpublished      []*tally
+	claimed          map[place]int // by subscriptions in flight; see places.go
 	evictionWarnings rate.Sometimes
 
 	// See share.go and queue.go.
@@ -233,7 +234,7 @@ func NewService(cfg Config) *Service {
 		cfg.ExpiryWall = cfg.Wall
 	}
 	s := new(Service)
-	s.init(cfg, &common{home: s}, commandsByName())
+	s.init(cfg, &common{home: s, maxRows: session.MaxSessions}, commandsByName())
 	s.all, s.ledger, s.users = map[*Conn]struct{}{}, new(ledger), cfg.Users()
 	return s
 }
@@ -251,6 +252,7 @@ func (s *Service) init(cfg Config, shared *common, commands map[string]*command)
 		codec: codec, call: codec.NewCall(),
 		cfg: cfg, commands: commands, spellings: usualSpellings(commands),
 		conns: map[*Conn]struct{}{}, accounts: map[string]*account{},
+		claimed:    map[place]int{},
 		timeBudget: timeBudget, evictionWarnings: rate.Sometimes{Interval: time.Second},
 		mapTrust:    mapTrust{known: cfg.Routes().OwnersAreThoseThatRun()},
 		uplinks:     uplinks{open: map[uplinkKey]*Uplink{}},

@@ -114,6 +114,8 @@ func (c *Conn) uncharge(b *burst) {
 	c.use(inFlight, -b.charged)
 	s.growth.remove(b.grows)
 	s.growth.addOverdraft(-b.overdraft)
+	c.countIDs(b.ids)
+	b.releasePlaces()
 	if s.exception.used == b {
 		s.releaseException()
 	}

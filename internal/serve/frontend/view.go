@@ -114,6 +114,6 @@ func (s *Service) isRoomy() bool {
 	if v := s.glance(); s.cfg.MaxBytes == 0 || v != nil && v.roomy {
 		return true
 	}
-	limit := s.maxBytes()
-	return s.cfg.Backend.StoreBytes() < limit-limit/reserveShare && (s.cfg.MemoryShort == nil || !s.cfg.MemoryShort())
+	forSessions, forReservations := s.lacksRows()
+	return s.cfg.Backend.StoreBytes() < lessReserve(s.maxBytes()) && !forSessions && !forReservations && (s.cfg.MemoryShort == nil || !s.cfg.MemoryShort())
 }

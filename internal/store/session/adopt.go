@@ -186,7 +186,7 @@ func (s *Store) Holding(group int) *keyspace.Holding {
 	}
 	for hashSlot, replies := range s.replies.countByHashSlot() {
 		if replies > 0 && ms.servesHashSlot(hashSlot) {
-			h.Bytes[hashSlot] += int64(replies) * replyMemoryBytes
+			h.Bytes[hashSlot] += int64(replies) * ReplyMemoryBytes
 		}
 	}
 	for _, p := range ms.outgoing {

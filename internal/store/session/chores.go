@@ -85,6 +85,7 @@ func (s *Store) Advance(to time.Duration) {
 	s.stepMoves()
 	s.fireDue(&s.timers.relative, s.now, elapsed)
 	s.expireDue(s.allowance(expiriesPerAdvance*KeyWeight, elapsed, &s.deadlines, s.now))
+	s.takeCensus(notesPerStep)
 	s.endQuarantines(quarantinesPerAdvance)
 	s.feed.enforceLimit(s.now)
 	s.forgetReplies(s.now-forgetGrace, forgetsPerAdvance)

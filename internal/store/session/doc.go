@@ -34,7 +34,7 @@
 //	loss.go                     telling consumers of a restore or a recovery
 //	timers.go, owners.go        timers, and fencing a whole owner; bequeathed.go keeps it from its heirs' sessions
 //	pacing.go                   keeping a take-over from outrunning its consumers
-//	instants.go                 TTLs that end at a date, and the time that a session has left
+//	instants.go                 TTLs that end at a date, and the time that a session has left; census.go counts those past it
 //	eventitems.go               all those in snapshots, parcels and backups
 //	watch.go, atomic.go         transactions; counters.go has the counters in one
 //	move.go, parcel.go          moving hash slots between groups; serves.go refuses the rest

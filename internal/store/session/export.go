@@ -63,7 +63,7 @@ func (it *Item) Append(piece []byte) []byte {
 // Memory estimates what the item adds to [Store.Memory].
 func (it *Item) Memory() int64 {
 	if it.Kind == ReplyItem {
-		return replyMemoryBytes
+		return ReplyMemoryBytes
 	}
 	const fixedFields = 3*8 + 4*2
 	var t table
@@ -169,6 +169,7 @@ type Export struct {
 
 // Export is as cheap as [Store.View], unless timers are overdue.
 func (s *Store) Export() *Export {
+	s.takeCensus(MaxSessions)
 	e := &Export{Counter: s.counter, Sessions: s.liveSessions(), Level: s.Level(), now: s.now, owedUpTo: s.timers.owedUpTo, sessions: s.sessions.snapshot()}
 	e.DatesIDs, e.Births = s.horizon.kept, s.allBirths()
 	e.ofGroup = s.groupItems()

@@ -73,25 +73,6 @@ func (s *Store) end(p row, r *record, now time.Duration) {
 	s.expire(p)
 }
 
-// liveSessions is Len without those that have ended by their dates. It looks at each overdue timer.
-func (s *Store) liveSessions() int { return s.Len() - s.endedByDate(0) }
-
-// endedByDate counts the sessions that only the owed date hides, at and below entry i of the absolute timers.
-func (s *Store) endedByDate(i int) (ended int) {
-	clock := &s.timers.absolute
-	if s.timers.owedUpTo == 0 || i >= clock.len() || clock.entries.at(i).at > s.timers.owedUpTo {
-		return 0
-	}
-	var r record
-	if r.parse(s.sessions.at(clock.entries.at(i).row)) && !r.expired(s.now) && s.hasEnded(&r) {
-		ended++
-	}
-	for child := range heapWidth {
-		ended += s.endedByDate(heapWidth*i + 1 + child)
-	}
-	return ended
-}
-
 // expiryDate returns the earliest date at which a timer expires the session, or one that never comes.
 func (ls Labels) expiryDate() time.Duration {
 	date := never

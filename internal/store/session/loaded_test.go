@@ -56,7 +56,7 @@ func TestAHoldingCountsRepliesInTheirHashSlot(t *testing.T) {
 	for i := range writes {
 		incrementOnce(s, "hot", i)
 	}
-	if h := s.Holding(0); len(h.Bytes) != 1 || h.Bytes[keyspace.HashSlot([]byte("hot"))] < writes*replyMemoryBytes {
+	if h := s.Holding(0); len(h.Bytes) != 1 || h.Bytes[keyspace.HashSlot([]byte("hot"))] < writes*ReplyMemoryBytes {
 		t.Errorf("the replies take %d bytes, and the holding has %v", s.ReplyMemory(), h.Bytes)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -121,14 +120,6 @@ func storePastADate(t *testing.T, ended int) *Store {
 		t.Fatalf("only %d are left", source.sessions.len())
 	}
 	return source
-}
-
-func TestOpenBugASessionPastItsDateIsCounted(t *testing.T) {
-	n := do(storePastADate(t, 20000), Op{Kind: Count}).N
-	if n < 1 || n > 20001 {
-		t.Fatalf("%d sessions are counted, of 20,001 that were stored", n)
-	}
-	openbug.Shows(t, n != 1, "%d sessions are counted", n)
 }
 
 func TestASessionPastItsDateIsNotCopiedOrMoved(t *testing.T) {

@@ -235,7 +235,7 @@ func (s *Store) endQuarantines(limit int) {
 		if !found || q.until > s.now {
 			return
 		}
-		s.reservations.remove(lookUp(&s.reservations, []byte(q.alias)).row)
+		s.reservations.remove(lookUp(&s.reservations, []byte(q.alias())).row)
 	}
 }
 

@@ -349,3 +349,25 @@ func BenchmarkTakeAndRelease(b *testing.B) {
 		})
 	}
 }
+
+func TestAQuarantineAddsNothingToAStoresMemory(t *testing.T) {
+	s, tokens := withPool(t, "p", "1", "1000", time.Hour), map[string]uint64{}
+	for range 1000 {
+		alias, token := take(s, "p", key(0))
+		tokens[alias] = token
+	}
+	before := s.Memory()
+	for alias, token := range tokens {
+		do(s, Op{Kind: Release, Key: []byte(alias), IfVersion: token})
+	}
+	if after := s.Memory(); after != before {
+		t.Errorf("the store has grown from %d bytes to %d", before, after)
+	}
+
+	s.Advance(s.now + time.Hour)
+	for i, alias := range slices.Sorted(maps.Keys(tokens)) { // as in release 7
+		if isFree := s.ReservedFor([]byte(alias)) == nil; isFree != (i < quarantinesPerAdvance) {
+			t.Fatalf("%s, which is number %d in order, is free: %t", alias, i, isFree)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -24,29 +25,46 @@ type poolIndex struct {
 
 // poolValues are those of one space. A table fills only one of the fields.
 type poolValues struct {
+	space    PoolSpace
 	reserved *numberSet
 	// One group's sessions have few of any 64 neighbours. Two may carry one value within a transaction, or until a repair.
 	carriers btree.Map[uint64, int32]
 }
 
+// A quarantine has no copy of its alias, so that it is small enough for every reservation to be charged for one.
+// It begins with no client's write, so it could not be refused for lack of room.
 type quarantine struct {
-	until time.Duration
-	alias string
+	until  time.Duration
+	values *poolValues
+	number uint64
 }
 
+// before goes by the text of the aliases in a tie. Replicas must agree on that, since one entry ends only so many.
 func (q quarantine) before(other quarantine) bool {
-	return q.until < other.until || q.until == other.until && q.alias < other.alias
+	if q.until != other.until {
+		return q.until < other.until
+	}
+	if q.values != other.values {
+		return q.alias() < other.alias()
+	}
+	var room [2][64]byte
+	form := q.values.space.form()
+	return bytes.Compare(form.appendValue(room[0][:0], q.number), form.appendValue(room[1][:0], other.number)) < 0
+}
+
+func (q quarantine) alias() string {
+	return q.values.space.Alias(q.number)
 }
 
 // What the parts of the index take, apart from their strings, in nodes that are half full.
-const spaceBytes, quarantineBytes, carrierBytes = 256, 64, 32
+const spaceBytes, quarantineBytes, carrierBytes = 256, 48, 32
 
 // change edits the values of p's space, which exists only while it has any.
 func (x *poolIndex) change(p pooled, edit func(*poolValues)) {
 	space := p.space()
 	values, found := x.spaces.Get(space)
 	if !found {
-		values = new(poolValues)
+		values = &poolValues{space: space}
 		x.spaces.Set(space, values)
 		x.bytes += int64(spaceBytes + len(space))
 	}
@@ -80,7 +98,10 @@ func (x *poolIndex) addReserved(r *record, delta int32) bool {
 	if !ok {
 		return false
 	}
+	q := quarantine{until: r.deadline, number: p.number}
+	x.bytes += int64(delta) * quarantineBytes
 	x.change(p, func(values *poolValues) {
+		q.values = values
 		var leafChanged bool
 		if delta > 0 {
 			values.reserved, leafChanged = values.reserved.with(p.number, r.deadline != 0)
@@ -102,8 +123,7 @@ func (x *poolIndex) addReserved(r *record, delta int32) bool {
 		}
 		return true
 	}
-	x.bytes += int64(delta) * int64(quarantineBytes+len(r.key))
-	if q := (quarantine{r.deadline, string(r.key)}); delta > 0 {
+	if delta > 0 {
 		x.quarantined.Set(q)
 	} else {
 		x.quarantined.Delete(q)

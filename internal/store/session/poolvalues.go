@@ -56,15 +56,35 @@ func (f valueForm) appendValue(buf []byte, number uint64) []byte {
 		binary.BigEndian.PutUint32(b[:], uint32(number))
 		return netip.AddrFrom4([4]byte(b[:])).AppendTo(buf)
 	case ipv6Prefixes:
-		high, low := number<<(64-f.length), uint64(0)
-		if shift := 128 - f.length; shift < 64 {
-			high, low = f.high<<shift|number>>(64-shift), number<<shift
-		}
-		binary.BigEndian.PutUint64(b[:], high)
-		binary.BigEndian.PutUint64(b[8:], low)
+		a := f.address(number)
+		binary.BigEndian.PutUint64(b[:], a.high)
+		binary.BigEndian.PutUint64(b[8:], a.low)
 		return netip.PrefixFrom(netip.AddrFrom16(b), int(f.length)).AppendTo(buf)
 	}
 	return strconv.AppendUint(buf, number, 10)
+}
+
+type ipv6Address struct{ high, low uint64 }
+
+// address returns the first of an IPv6 prefix.
+func (f valueForm) address(number uint64) ipv6Address {
+	if shift := 128 - f.length; shift < 64 {
+		return ipv6Address{f.high<<shift | number>>(64-shift), number << shift}
+	}
+	return ipv6Address{number << (64 - f.length), 0}
+}
+
+// filledAfter returns the last address of a's prefix of some length.
+func (a ipv6Address) filledAfter(length uint8) ipv6Address {
+	return ipv6Address{a.high | math.MaxUint64>>length, a.low | math.MaxUint64>>(max(length, 64)-64)}
+}
+
+// ipv6Value returns the prefix of some length that has an address.
+func ipv6Value(a ipv6Address, length uint8) (f valueForm, number uint64) {
+	if shift := 128 - length; shift < 64 {
+		return valueForm{ipv6Prefixes, length, a.high >> shift}, a.high<<(64-shift) | a.low>>shift
+	}
+	return valueForm{ipv6Prefixes, length, 0}, a.high >> (64 - length)
 }
 
 func parseValue(text []byte) (f valueForm, number uint64, ok bool) {
@@ -75,12 +95,7 @@ func parseValue(text []byte) (f valueForm, number uint64, ok bool) {
 			return f, 0, false
 		}
 		b := prefix.Addr().As16()
-		high, low := binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:])
-		f = valueForm{family: ipv6Prefixes, length: uint8(prefix.Bits())}
-		number = high >> (64 - f.length)
-		if shift := 128 - f.length; shift < 64 {
-			f.high, number = high>>shift, high<<(64-shift)|low>>shift
-		}
+		f, number = ipv6Value(ipv6Address{binary.BigEndian.Uint64(b[:]), binary.BigEndian.Uint64(b[8:])}, uint8(prefix.Bits()))
 		return f, number, true
 	case bytes.IndexByte(text, '.') >= 0:
 		addr, err := netip.ParseAddr(string(text))
@@ -174,9 +189,11 @@ func (p pooled) space() PoolSpace {
 
 func (s PoolSpace) hashSlot() int { return int(s[0])<<8 | int(s[1]) }
 
+func (s PoolSpace) form() valueForm { return formAt([]byte(s[2:stemOffset])) }
+
 // Alias returns that of one number. The space must be one that this process's store has listed.
 func (s PoolSpace) Alias(number uint64) string {
-	return string(pooled{[]byte(s[stemOffset:]), formAt([]byte(s[2:stemOffset])), number}.appendAlias(nil))
+	return string(pooled{[]byte(s[stemOffset:]), s.form(), number}.appendAlias(nil))
 }
 
 // parseRange takes a pool's first and last value.

@@ -38,11 +38,6 @@ func (s *Store) resolve(op *Op, res *Result) Status {
 	return status
 }
 
-func (s *Store) count(_ *Op, res *Result) Status {
-	res.N = int64(s.Len()) // liveSessions would let a flood of these stall the leader
-	return OK
-}
-
 func (s *Store) scanSessions(op *Op, res *Result) Status { return s.scan(&s.sessions, op, res) }
 
 func (s *Store) scanReservations(op *Op, res *Result) Status { return s.scan(&s.reservations, op, res) }

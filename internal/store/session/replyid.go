@@ -31,7 +31,7 @@ func (s *Store) hasSecureIDs() bool { return s.level >= SecureIDLevel }
 func (s *Store) replyIDOf(op *Op) replyID {
 	switch {
 	case s.hasFenceID(op):
-		return fenceReplyID(op)
+		return fenceReplyID(op, s.level)
 	case s.hasSecureIDs():
 		return secureReplyID(op)
 	}
@@ -58,12 +58,19 @@ func (op *Op) isAboutFences() bool { return op.Kind == FenceOwner || op.Kind == 
 
 func (s *Store) hasFenceID(op *Op) bool { return op.isAboutFences() && s.level >= fenceIDsLevel }
 
-func fenceReplyID(op *Op) replyID {
+// namedPrefixIDsLevel is that from which it also covers a prefix that the command names, and not just its user's.
+const namedPrefixIDsLevel = EighthLevel
+
+func fenceReplyID(op *Op, level int) replyID {
+	prefixes := op.Keys
+	if len(op.Value) > 0 && level >= namedPrefixIDsLevel {
+		prefixes = op.prefixes()
+	}
 	input := appendIDInput(nil, op)
-	for _, prefix := range op.Keys {
+	for _, prefix := range prefixes {
 		input = binfmt.AppendBytes(input, prefix)
 	}
-	return hashOfID(binfmt.AppendNumbers(input, uint64(len(op.Keys))))
+	return hashOfID(binfmt.AppendNumbers(input, uint64(len(prefixes))))
 }
 
 // replyIDInput is enough room for an ID with most keys.
@@ -102,9 +109,11 @@ func (s *Store) remembered(next *decodedOp) *reply {
 	if r == nil {
 		r = s.heldReply(next)
 	}
-	if r == nil && s.hasFenceID(&next.op) { // this very write may have been applied below that level
-		if old := s.replies.recall(secureReplyID(&next.op), s.now); old != nil && old.arguments&^statusMask == s.argumentsOf(next, FirstLevel) {
-			return old
+	if r == nil && s.hasFenceID(&next.op) { // this very write may have been applied at a lower level
+		for _, id := range [...]replyID{fenceReplyID(&next.op, fenceIDsLevel), secureReplyID(&next.op)} {
+			if old := s.replies.recall(id, s.now); old != nil && s.hasArguments(old, next) {
+				return old
+			}
 		}
 	}
 	if r != nil || !s.hasSecureIDs() || s.replies.legacy == 0 {

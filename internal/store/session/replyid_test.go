@@ -70,3 +70,20 @@ func TestAWriteIsRepeatedAcrossARiseOfLevelAndAMove(t *testing.T) {
 		t.Errorf("XXH3 is still computed for %d replies that are gone", target.replies.legacy)
 	}
 }
+
+func TestFencesThatNameDifferentPrefixesShareNoID(t *testing.T) {
+	for _, level := range []int{namedPrefixIDsLevel - 1, namedPrefixIDsLevel} {
+		s := New()
+		s.RaiseLevel(level)
+		fence := func(prefix string) *Op {
+			return &Op{Kind: FenceOwner, Key: []byte("node-7"), Value: []byte(prefix), ID: []byte("died")}
+		}
+		expectStatus(t, s, fence("amf:"), OK)
+		s.RaiseLevel(namedPrefixIDsLevel)
+		expectStatus(t, s, fence("smf:"), OK)
+		expectStatus(t, s, &Op{Kind: Create, Key: []byte("smf:1"), Owner: []byte("node-7")}, Fenced)
+		if !do(s, *fence("amf:")).Repeated || !do(s, *fence("smf:")).Repeated {
+			t.Errorf("a repeat is applied again, after a first fence at level %d", level)
+		}
+	}
+}

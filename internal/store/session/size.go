@@ -8,8 +8,8 @@ const (
 	indexEntryBytes = 16 + 2
 	// deadlineBytes is an entry in the heap of deadlines, its position, and room to grow.
 	deadlineBytes = 24
-	// replyMemoryBytes is a remembered reply and its three slots in the index.
-	replyMemoryBytes = replyBytes + 3*8
+	// ReplyMemoryBytes is a remembered reply and its three slots in the index.
+	ReplyMemoryBytes = replyBytes + 3*8
 	// consumerBytes is a consumer with the longest name.
 	consumerBytes = 1<<10 + 64
 	// heapPageBytes is the unit in which Go allocates a record that is too large for a slab.
@@ -23,16 +23,17 @@ const (
 // compaction tolerates some free ones. While a View is open it also holds the old
 // copy of each record that has changed.
 func (s *Store) Memory() int64 {
-	deadlines := int64(s.deadlines.len()+s.timers.len()) * deadlineBytes
+	deadlines := int64(s.deadlines.len()+s.timers.len()+s.census.len()) * deadlineBytes
 	absences := int64(len(s.absences.ring)) * absenceBytes
 	adopted := int64(max(len(s.feed.consumers)-MaxConsumers, 0)) * consumerBytes // only moves bring so many
-	events := max(s.selective.bytes()-DefaultEventBufferMiB<<20, 0)
-	return adopted + events + s.fenced.bytes + s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.moves.parcelBytes() +
-		s.ReplyMemory() + int64(s.held.replies.len)*replyMemoryBytes
+	return adopted + s.selectedMemory() + s.fenced.bytes + s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.moves.parcelBytes() +
+		s.ReplyMemory() + int64(s.held.replies.len)*ReplyMemoryBytes
 }
 
+func (s *Store) selectedMemory() int64 { return max(s.selective.bytes()-DefaultEventBufferMiB<<20, 0) }
+
 // ReplyMemory returns the part of Memory that is remembered replies.
-func (s *Store) ReplyMemory() int64 { return int64(s.replies.len) * replyMemoryBytes }
+func (s *Store) ReplyMemory() int64 { return int64(s.replies.len) * ReplyMemoryBytes }
 
 // Bytes returns roughly the size of a snapshot.
 func (s *Store) Bytes() int64 {

@@ -20,6 +20,7 @@ type Store struct {
 	sessions  table
 	deadlines deadlines // has an entry for each session that expires, and no others
 	timers    timers
+	census    census
 	replies   replies
 	held      held
 	horizon   horizon

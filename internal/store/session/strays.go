@@ -1,5 +1,7 @@
 package session
 
+import "math"
+
 // A pool that is changed or deleted leaves its values reserved for as long as sessions carry them, or can still add them. These are
 // its strays, and it can gain no more. A new pool would give them out again, so clients ask every group for them before they create one.
 // Only addresses count, since numbers of different kinds share their ranges.
@@ -13,16 +15,33 @@ func (s *Store) countStrays(op *Op, res *Result) Status {
 	}
 	wanted := definitionOf(op.Value)
 	s.reservations.tally.pools.spaces.Scan(func(space PoolSpace, values *poolValues) bool {
-		form, pool := formAt([]byte(space[2:stemOffset])), poolOfStem([]byte(space[stemOffset:]))
-		if form != wanted.form || form.family == integers || string(pool) == string(op.Key) {
+		form, pool := space.form(), poolOfStem([]byte(space[stemOffset:]))
+		first, last, overlaps := wanted.overlapIn(form)
+		if !overlaps || form.family == integers || string(pool) == string(op.Key) {
 			return true
 		}
-		res.N += int64(values.reserved.between(wanted.first, wanted.last))
+		res.N += int64(values.reserved.between(first, last))
 		_, d, status := s.findPool(pool)
-		if first, last := max(d.first, wanted.first), min(d.last, wanted.last); status == OK && d.form == form && first <= last {
+		if first, last := max(d.first, first), min(d.last, last); status == OK && d.form == form && first <= last {
 			res.N -= int64(values.reserved.between(first, last))
 		}
 		return true
 	})
 	return OK
+}
+
+// overlapIn returns the numbers of the values of some form that share an address with a pool's range.
+func (d definition) overlapIn(form valueForm) (first, last uint64, overlaps bool) {
+	if form.family != ipv6Prefixes || d.form.family != ipv6Prefixes {
+		return d.first, d.last, form == d.form
+	}
+	firstForm, first := ipv6Value(d.form.address(d.first), form.length)
+	lastForm, last := ipv6Value(d.form.address(d.last).filledAfter(d.form.length), form.length)
+	if firstForm.high < form.high {
+		first = 0
+	}
+	if lastForm.high > form.high {
+		last = math.MaxUint64
+	}
+	return first, last, firstForm.high <= form.high && form.high <= lastForm.high
 }

@@ -64,3 +64,34 @@ func TestAValueIsRespeltAsItsPoolWritesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestStraysAreCountedWhateverTheLengthOfTheirPrefixes(t *testing.T) {
+	for _, c := range []struct {
+		old, wanted [2]string // of which the first has four values
+		strays      int64
+	}{
+		{[2]string{"1:0:0:fe::/64", "1:0:0:101::/64"}, [2]string{"1:0:0:100::/56", "1:0:0:200::/56"}, 2},
+		{[2]string{"1:0:0:fe::/64", "1:0:0:101::/64"}, [2]string{"1::/56", "1::/56"}, 2},
+		{[2]string{"1:0:0:fe::/64", "1:0:0:101::/64"}, [2]string{"1:0:0:200::/56", "2::/56"}, 0},
+		{[2]string{"1::/56", "1:0:0:300::/56"}, [2]string{"1:0:0:1ff::/64", "1:0:0:200::/64"}, 2},
+		{[2]string{"1::/64", "1:0:0:3::/64"}, [2]string{"1:0:0:2::5/128", "1:0:0:2::9/128"}, 1},
+		{[2]string{"1:0:0:2::/128", "1:0:0:2::3/128"}, [2]string{"1:0:0:1::/64", "1:0:0:3::/64"}, 4},
+		{[2]string{"1:0:0:2::/128", "1:0:0:2::3/128"}, [2]string{"1:0:0:3::/64", "1:0:0:4::/64"}, 0},
+		{[2]string{"1:0:0:2::/128", "1:0:0:2::3/128"}, [2]string{"1:0:0:2::2/127", "1:0:0:2::4/127"}, 2},
+		{[2]string{"1:0:0:2::/128", "1:0:0:2::3/128"}, [2]string{"::/0", "::/0"}, 4},
+		{[2]string{"0.0.0.1", "0.0.0.4"}, [2]string{"::/0", "::/0"}, 0},
+	} {
+		s := withPool(t, "p", c.old[0], c.old[1], 0)
+		s.RaiseLevel(CheckedValuesLevel)
+		for i := range 4 {
+			take(s, "p", key(i))
+		}
+		wanted, _ := DefinePool([]byte(c.wanted[0]), []byte(c.wanted[1]), 0)
+		count := Op{Kind: CountStrays, Key: []byte("q"), Value: wanted}
+		before := do(s, count).N
+		do(s, Op{Kind: Remove, Keys: [][]byte{[]byte("p")}})
+		if after := do(s, count).N; before != 0 || after != c.strays {
+			t.Errorf("%v: %d strays while their pool exists, and then %d", c, before, after)
+		}
+	}
+}

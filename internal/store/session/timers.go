@@ -151,6 +151,9 @@ func (s *Store) indexTimers(p row, labels Labels) {
 	}
 	t.relative.set(p, relative)
 	t.absolute.set(p, absolute)
+	if absolute != 0 || s.census.len() > 0 {
+		s.census.set(p, labels.expiryDate())
+	}
 }
 
 func (t *timers) len() int { return t.relative.len() + t.absolute.len() }
@@ -177,6 +180,7 @@ func (s *Store) date(op *Op, _ *Result) Status {
 	s.fireDue(&t.absolute, date, ShortestPeriod) // which is the least time between two dates
 	if s.level >= DatedTTLsLevel && t.absolute.anyDue(date) {
 		t.owedUpTo = date
+		s.takeCensus(notesPerStep)
 	}
 	return OK
 }
