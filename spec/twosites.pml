@@ -6,7 +6,10 @@
  *
  * Up to DATA_COPIES of the group's eastern disks, and WITNESS_COPIES of the witness's, may be cloned or restored. Such a disk is
  * of the first era, knows of no command, and may reach the west while the true ones are cut off from it.
- * With EMPTY_DISKS, the west's witness may also seat empty processes in its eastern slots, as heirs or on new disks. */
+ * With EMPTY_DISKS, the west's witness may also seat empty processes in its eastern slots, as heirs or on new disks.
+ * With SLEEPERS, so many of the witness's eastern hosts may be off. One that misses a take-over is then as good as a copy.
+ *
+ * A witness of six can spare two voters too. So WEST=3 also covers one that has moved its fourth western voter to a third site. */
 
 #ifndef EAST
 #define EAST 2
@@ -32,6 +35,10 @@
 #define EMPTY_DISKS 0
 #endif
 
+#ifndef SLEEPERS
+#define SLEEPERS 0
+#endif
+
 #include "common.pml"
 
 #define FIRST     0  /* the era and the record that were there at first */
@@ -51,6 +58,7 @@ bool protected = true; /* what `status` says */
 
 byte data_copies, witness_copies;
 byte empty_disks;      /* those that the first witness has seated in the east, and that have yet to be vouched for */
+byte asleep, missed;   /* the witness's eastern hosts that are off, and those that were when the west was given up */
 bool cut;              /* between the west and the witness's true eastern voters */
 bool given_up;         /* their disks have the founding that gave the west up */
 bool saw_take;         /* one of them has stored REVIVED's Take */
@@ -101,10 +109,12 @@ inline found(n, from, record_) {
 #else
 #define HEARS_THE_EAST(data, witness) ((witness) >= 1 && (data) + (witness) >= 3)
 #endif
-#ifdef TAKE_UNSEEN
-#define MAY_GIVE_UP true
-#else
+#if defined(TAKE_UNSEEN)
+#define MAY_GIVE_UP (asleep == 0)
+#elif defined(SLEEPERS_LEFT_OUT)
 #define MAY_GIVE_UP (!saw_take)
+#else
+#define MAY_GIVE_UP (!saw_take && asleep == 0)
 #endif
 #ifdef OBEYS_GIVEN_UP
 #define OBEYS true
@@ -113,9 +123,9 @@ inline found(n, from, record_) {
 #endif
 
 #ifdef EMPTY_DISKS_COUNT
-#define OLD_WITNESS_VOTERS (witness_copies + empty_disks)
+#define OLD_WITNESS_VOTERS (witness_copies + missed + empty_disks)
 #else
-#define OLD_WITNESS_VOTERS witness_copies
+#define OLD_WITNESS_VOTERS (witness_copies + missed)
 #endif
 
 inline revive() {
@@ -140,6 +150,8 @@ inline step() {
 	:: data_copies < DATA_COPIES -> data_copies++; printf("an eastern disk of the group is copied\n")
 	:: witness_copies < WITNESS_COPIES -> witness_copies++; printf("an eastern disk of the witness is copied\n")
 	:: empty_disks < EMPTY_DISKS -> empty_disks++; printf("the first witness seats an empty disk in the east\n")
+	:: asleep < SLEEPERS -> asleep++; printf("an eastern host of the witness goes off\n")
+	:: asleep > 0 -> asleep--; printf("it boots\n")
 	:: DATA_COPIES > 0 -> cut = !cut; printf("the link is cut or mended\n")
 	:: MAY_REVIVE && HEARS_THE_EAST(data_copies, OLD_WITNESS_VOTERS) -> revive()
 	:: MAY_REVIVE && !cut && !given_up && HEARS_THE_EAST(data_copies, EAST) -> saw_take = true; revive()
@@ -162,7 +174,7 @@ inline step() {
 		commands++; protected = false; printf("site lose west\n");
 		if
 		:: SURVIVES_WITHOUT(WEST) -> E.alone = true
-		:: else -> x = E.log; found(REFOUNDED, x, REFOUNDED); E.runs = false; eastern = REFOUNDED; given_up = true
+		:: else -> x = E.log; found(REFOUNDED, x, REFOUNDED); E.runs = false; eastern = REFOUNDED; given_up = true; missed = asleep
 		fi
 	:: e == eastern && E.alone && !era[TOOK_OVER].runs && CAUGHT_UP ->
 		E.alone = false; protected = true; commands = 0; printf("site return west\n")

@@ -21,8 +21,32 @@ Two other designs were rejected by reading.
 
 **Cost.** If both of a witness's disks in the first zone are replaced while its groups are stopped, those wait until an operator has recovered one with `muster recover --group`. To the second zone, that looks just like the bug.
 
-**Still open.** A witness's host that was off during the take-over, and that the second zone does not know to be lost, is as good as a restored one. Nothing that the second zone can reach has heard of the command.
-Only refusing `site lose` while that host is off would prevent it, which would make one dark host stop every take-over. That was not built.
-By reading, a data host that is restored to a time when the first zone's other two were marked lost waits for neither. One restored disk of the witness's is then enough beside it.
-
 **Tests.** `TestEmptyDisksDoNotReviveAZoneThatWasGivenUp`, `TestRebuiltDisksSpeakForTheFirstZoneOnceAGroupHasHadAReceipt`, `TestAWitnessCountsTheFirstZoneUntilThatIsMarkedLost`, and `spec/twosites.pml` with `EMPTY_DISKS`.
+
+## A host that missed the take-over
+A witness's host that was off during the take-over, and that the second zone did not know to be lost, was as good as a restored one. On real processes, `site lose west` waited for that host and advised `site lose` of it, and then went on.
+After a power cut, that host and two restored data hosts booted, the link was mended, and a read gave the old value.
+
+The take-over writes to some of the witness's two disks in the first zone, and a roll call reads some. Those sets must meet, so one of them must have both.
+
+| who needs both | cost |
+|---|---|
+| the roll call | one dark host keeps the fleet down after any power cut, which undoes what a sixth slot is for |
+| **the take-over** | if the second zone is lost while one of those hosts is down, it takes `recover --all` with `--dead`, and the operator's word that the zone is switched off |
+
+The second takes two faults at once, and an operator is there already. So `checkAllHear` refuses unless the latest disk of each such slot takes part, or its address answers on another disk. A mark of "lost" is no excuse, since nothing shows that the second zone has that file.
+A promise is not yet the new era's log, so `checkAllHeard` lets no group go on until those voters serve.
+
+**Tests.** `TestTheSecondZoneIsNotGivenUpWhileAWitnessVoterInTheFirstIsOff`, `TestNoGroupGoesOnAloneUntilTheFirstZonesWitnessVotersServe`, and the model with `SLEEPERS`.
+
+## What is left
+It now takes a witness's disk that is restored. Call the first zone's data hosts D1 to D3, and the witness's U1 and U2. The link is cut at time t.
+
+- In one run the second zone is given up, and the first saves a write. The power fails there, U1 and some data hosts are put back to t, the others stay dark, and the link is mended.
+- In the other the power fails at t, the same hosts boot, and the link is mended.
+
+Every process that runs finds the same bytes and hears the same messages in both. The fleet must not serve in the first. In the second it must, if the dark hosts are ones that it promises to do without.
+That is so with U2 alone dark, by the promise of [six slots](../six-slots.md), which leaves no rule that is safe against U1 and all the data hosts that run. With D2 and D3 marked lost at t, as `site lose` promises to allow, those are U1 and D1.
+With U2 and D3 both dark and unmarked, no document promises a restart. A rule could wait there, and would then take three restored data hosts and not two, which one snapshot of a zone gives just as easily.
+
+One more case comes from reading. The second zone can seat an heir in the first while both of the witness's voters there are cut off from it, and the groups' are not. If that heir's host is then off during the take-over, neither of those two knows of it.

@@ -7,9 +7,10 @@
 **Fix.** `Config.RemainingCrossing` lasts for as long as any group has three voters in the first zone. `site lose`, the advice of `status`, and the rule that keeps the second zone from restarting alone all go by it. A group that is spread already keeps its majority, so a take-over restarts it only if its records are lost.
 `Crossing` itself is unchanged, since it also says what layout the fleet should have, and `status` must go on failing a half-spread one.
 
-**Still open.** A witness of six passes through three voters in the second zone, which then can stop it and has no majority of it. The tester's case for west passed while the take-over deleted such a witness's records. But nothing holds the old witness back, so `checkHeldBack` refuses that.
-No order of moves avoids the state. The likely fix is to hold back every witness that the second zone can block, in `RollCallPlaces` and in that check. It changes a rule of the protocol, and has not been modelled or tried. `TestOpenBugAWitnessHalfwayToThreeZonesStopsATakeOver` shows the refusal.
+**A witness of six** passes through three voters in the second zone, which then can stop it and has no majority of it. Nothing held the old witness back, so `checkHeldBack` refused the take-over, and no order of moves avoids the state.
+Now every witness that has no quorum outside the second zone is held back, and its voter in the third zone counts as one of the first's, since a take-over needs it too. The model has this case already, since six slots can spare two, as five can.
+A crossed group's own voter in a third zone no longer counts as the first's. The first zone can go on without it, so it need not know.
 
 **Cost.** Until the last group has moved, a roll call needs to hear from outside the second zone, as it did before the first.
 
-**Test.** `TestAZoneIsTakenOverThoughOneVoterIsInAThird`.
+**Tests.** `TestAZoneIsTakenOverThoughOneVoterIsInAThird`, `TestAWitnessHalfwayToThreeZonesDoesNotStopATakeOver`, `TestAWitnessThatTheSecondZoneCanBlockCountsTheOthers` and `TestAGroupsVoterInAThirdZoneDoesNotSpeakForTheFirst`.

@@ -76,6 +76,15 @@ var givenUpMutants = []mutant{
 		{"protocol/voter/rollcall.go", " ByHand: a.ByHand,", ""},
 	}},
 	{"a zone is given up though it has begun an era", "operate/sites.TestAZoneThatHasBegunAnEraIsNotGivenUp", []edit{
-		{"operate/sites/takeover.go", "return t.checkOwners(g, part.Survey)", "return nil"},
+		{"operate/sites/takeover.go", "t.checkOwners(g, part.Survey), ", ""},
+	}},
+	{"a zone is given up while a witness's disk in the other is off", "operate/sites.TestTheSecondZoneIsNotGivenUpWhileAWitnessVoterInTheFirstIsOff", []edit{
+		{"operate/sites/takeover.go", ", l.checkAllHear(g, part.Survey)", ""},
+	}},
+	{"a group goes on before the first zone's witness voters know", "operate/sites.TestNoGroupGoesOnAloneUntilTheFirstZonesWitnessVotersServe", []edit{
+		{"operate/sites/takeover.go", "}, l.checkAllHeard(g)", "}, nil"},
+	}},
+	{"a witness that is halfway to three zones is not held back", "config/fleet.TestAWitnessThatTheSecondZoneCanBlockCountsTheOthers", []edit{
+		{"config/fleet/rollcallplaces.go", "<= Spare", "<= Spare+1"},
 	}},
 }

@@ -16,10 +16,16 @@ func (c *Config) RollCallPlaces(group int) roster.Places {
 	}
 	places := roster.Places{InService: func(p roster.Process) bool { return slices.Contains(inService[p.Slot], p.Addr) }}
 	x := c.RemainingCrossing()
-	if zone, _ := c.majorityZone(group); !x.Exists() || witness.Is(group) && zone != x.Second {
+	inSecond := slices.DeleteFunc(slices.Clone(c.row(group)), func(addr string) bool { return c.HostAt(addr).Zone != x.Second })
+	if !x.Exists() || witness.Is(group) && len(inSecond) <= Spare { // such a witness keeps its quorum, and so is never given up
 		return places
 	}
-	isThere := func(addr string) bool { zone := c.HostAt(addr).Zone; return zone != "" && zone != x.Second }
+	// A take-over needs each of a witness's voters outside the second zone. Of a group that is still crossed, it needs only those in the first.
+	onlyFirst := c.crossedAt(group) == x.First
+	isThere := func(addr string) bool {
+		zone := c.HostAt(addr).Zone
+		return zone == x.First || !onlyFirst && zone != "" && zone != x.Second
+	}
 	for _, addrs := range inService { // an operator who marks them all lost has told the second zone to go on
 		if slices.ContainsFunc(addrs, isThere) {
 			places.InFirstZone = func(p roster.Process) bool { return isThere(p.Addr) && !c.IsLost(HostOf(p.Addr)) }

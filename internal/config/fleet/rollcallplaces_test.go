@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/muster/internal/protocol/roster"
@@ -28,5 +29,30 @@ func TestAWitnessCountsTheFirstZoneUntilThatIsMarkedLost(t *testing.T) {
 	}
 	if placedOn(3, zonedHosts(10, 3), 10).RollCallPlaces(w).InFirstZone != nil {
 		t.Error("it waits for one of three zones")
+	}
+}
+
+// toThirdZone moves one of a group's voters out of the second of two zones.
+func toThirdZone(c *Config, group int) (*Config, roster.Process) {
+	slot := slices.IndexFunc(c.row(group), func(addr string) bool { return c.HostAt(addr).Zone == c.Crossing().Second })
+	c = must(c.withZones(Host{"n1", "north"})).Relocated(Relocation{Voter: Voter{group, slot}, To: "n1"})
+	return c, roster.Process{Slot: slot, Addr: c.Addr(group, slot)}
+}
+
+func crossedBesideSix() *Config {
+	return must(Options{Groups: 1, Hosts: hostsNamed(twoZonesOfHosts), WitnessHosts: hostsNamed("u1@east u2@east v1@west v2@west v3@west v4@west")}.Draft(""))
+}
+
+func TestAWitnessThatTheSecondZoneCanBlockCountsTheOthers(t *testing.T) {
+	c, moved := toThirdZone(crossedBesideSix(), witness.Group(0))
+	if inFirstZone := c.RollCallPlaces(witness.Group(0)).InFirstZone; inFirstZone == nil || !inFirstZone(moved) {
+		t.Error("with three voters of six in the second zone, it does not count the others")
+	}
+}
+
+func TestAGroupsVoterInAThirdZoneDoesNotSpeakForTheFirst(t *testing.T) {
+	c, moved := toThirdZone(crossedBesideSix(), 0)
+	if c.RollCallPlaces(0).InFirstZone(moved) {
+		t.Error("it counts, though the first zone can go on without it")
 	}
 }

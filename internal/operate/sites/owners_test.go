@@ -17,7 +17,11 @@ func TestAZoneThatHasBegunAnEraIsNotGivenUp(t *testing.T) {
 	disk := evidence.Current
 	check := func(owners ...uint64) error {
 		found := rescue.Finding{Group: &admin.Group{Number: l.Groups[0].Number}, Survey: &orders.Plan{Owners: owners}}
-		found.Survey.Slots[0].Condition = disk
+		for slot, s := range l.Groups[0].Slots {
+			if s.Home.In("east") {
+				found.Survey.Slots[slot].Condition = disk
+			}
+		}
 		return terms.checkWitness(l, &rescue.GroupPlan{Finding: found})
 	}
 	if err := check(7, 9); err != nil { // the second group has no disk here, and so is not taken over
@@ -44,4 +48,41 @@ func TestAWitnessThatWouldNotWaitForTheFirstZoneIsNotGivenUp(t *testing.T) {
 		err := (&TakeOver{Forgets: true}).checkWitness(l.with("north", fleet.Lost), &rescue.GroupPlan{Finding: found})
 		wantError(t, err, "could go on in the lost sites")
 	}
+}
+
+func TestTheSecondZoneIsNotGivenUpWhileAWitnessVoterInTheFirstIsOff(t *testing.T) {
+	l, _ := stopped(t, "west")
+	w := l.Groups[0]
+	off := slices.IndexFunc(w.Slots, func(s Slot) bool { return s.Home.In("east") })
+	found := rescue.Finding{Group: &admin.Group{Number: w.Number}, Survey: new(orders.Plan)}
+	for slot, s := range w.Slots {
+		if s.Home.In("east") && slot != off {
+			found.Survey.Slots[slot].Condition = evidence.Current
+		}
+	}
+	check := func() error { return (&TakeOver{Forgets: true}).checkWitness(l, &rescue.GroupPlan{Finding: found}) }
+	s := &w.Slots[off]
+	if err := check(); err != nil {
+		t.Errorf("with that voter's disk replaced: %v", err)
+	}
+	s.Voter, s.Holder = Post{}, Post{Host: fleet.Host{Name: "heir", Zone: "east"}, Addr: "heir:9000"}
+	wantError(t, check(), "would not hear")
+	s.Holder, s.Second = Post{}, s.Holder // no roster is shown, and the slot has two places
+	wantError(t, check(), "would not hear")
+	l = l.darken(s.Home.Name, false).lose(s.Home.Name)
+	s.Holder = s.Home
+	wantError(t, check(), "would not hear")
+	found.Survey.Slots[off].Condition = evidence.Current
+	if err := check(); err != nil {
+		t.Errorf("with its latest disk at a stand-in: %v", err)
+	}
+}
+
+func TestNoGroupGoesOnAloneUntilTheFirstZonesWitnessVotersServe(t *testing.T) {
+	l, groups := stopped(t, "west")
+	follow(t, groups[0], l.NextAfterLoss)
+	w := l.group(groups[0].Witnesses[0])
+	w.Slots[slices.IndexFunc(w.Slots, func(s Slot) bool { return s.Home.In("east") })].Voter = Post{}
+	_, err := l.NextAfterLoss(groups[0])
+	wantError(t, err, "may not have stored")
 }

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -82,7 +83,7 @@ func (l *Layout) nextToTakeOver(g *Group) (Step, error) {
 			return Step{}, err
 		}
 	case (g.Stuck || l.Confirmed && !l.hasSeatedQuorum(g)) && !l.lacksWitness(g):
-		return Step{Action: Recover, Voter: g.voter(0)}, nil
+		return Step{Action: Recover, Voter: g.voter(0)}, l.checkAllHeard(g)
 	}
 	return Step{}, errNotServing(g)
 }
@@ -151,7 +152,7 @@ func (t *TakeOver) checkWitness(l *Layout, part *rescue.GroupPlan) error {
 	} else if t == nil {
 		return errUnconfirmed
 	}
-	return t.checkOwners(g, part.Survey)
+	return cmp.Or(t.checkOwners(g, part.Survey), l.checkAllHear(g, part.Survey))
 }
 
 // checkGroup returns an error unless the terms cover a data group's part of a plan. It is a [couldLose] if no terms would.

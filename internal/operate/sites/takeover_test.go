@@ -35,6 +35,11 @@ func stopped(t *testing.T, zone string, hosts ...string) (*Layout, []*Group) {
 func TestATakeOverWakesOnlyTheStandInsThatItNeeds(t *testing.T) {
 	for _, sites := range [][]string{{"east"}, {"west"}, {"east", "w0"}, {"west", "e0"}} {
 		l, groups := stopped(t, sites[0], sites[1:]...)
+		l.each(func(g *Group, _ int, s *Slot) {
+			if witness.Is(g.Number) && s.Home.Name == "e0" && sites[0] == "west" { // only its data voters are down
+				s.Voter = s.Home
+			}
+		})
 		for _, g := range groups {
 			lacking := roster.Five.Quorum() - l.awake(g)
 			steps := follow(t, g, l.NextAfterLoss)

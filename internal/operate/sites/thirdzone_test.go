@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/store/witness"
 )
@@ -66,13 +65,12 @@ func TestAZoneThatAMoveHasJustGivenTheThirdVoterIsTakenOver(t *testing.T) {
 	}
 }
 
-func TestOpenBugAWitnessHalfwayToThreeZonesStopsATakeOver(t *testing.T) {
+func TestAWitnessHalfwayToThreeZonesDoesNotStopATakeOver(t *testing.T) {
 	hosts, err := fleet.ParseHosts(strings.Fields("e1@east e2@east e3@east w1@west w2@west u1@east u2@east v1@west v2@west v3@west v4@west"))
 	require.NoError(t, err)
 	l := servingOn(t, hosts[:5], hosts[5:]).with("west", fleet.Lost)
 	w := l.Groups[0]
 	require.NoError(t, l.checkHeldBack(w))
 	w.Slots[slices.IndexFunc(w.Slots, func(s Slot) bool { return s.Home.In("west") })].Home.Host = fleet.Host{Name: "n1", Zone: "north"}
-	err = l.checkHeldBack(w)
-	openbug.Shows(t, err != nil, "the take-over is refused: %v", err)
+	require.NoError(t, l.checkHeldBack(w))
 }
