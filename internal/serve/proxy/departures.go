@@ -38,8 +38,8 @@ type departure struct {
 	// progressAt is when a connection that it was waiting for was last seen to get an answer.
 	progressAt atomic.Pointer[time.Time]
 	survey     survey
-	// bequest is set whether or not it has departed. See bequests.go.
-	bequest atomic.Pointer[bequest]
+	// paced is set while it performs a take-over that steps aside, whether or not it has departed. See paced.go.
+	paced atomic.Pointer[atomic.Bool]
 }
 
 func (c *conn) hasDeparted() bool { return c.departure.ticket.Load() != 0 }
@@ -107,8 +107,8 @@ type precedence struct {
 	hashSlots []int
 	// onlyUnstarted leaves out the writes that have jobs.
 	onlyUnstarted bool
-	// passes, if set, is left out too.
-	passes *bequest
+	// onlyOnKeys leaves out the writes that go everywhere.
+	onlyOnKeys bool
 }
 
 // precedenceIn is for a command that is being handled now.
@@ -126,13 +126,14 @@ func (q *departures) obstacle(p precedence) (*conn, <-chan struct{}) {
 	if p.upTo == 0 {
 		return nil, nil
 	}
+	p.onlyOnKeys = p.onlyOnKeys || q.stepAside(p)
 	for _, c := range slices.Backward(q.present()) {
 		switch d := &c.departure; {
 		case d.ticket.Load() > p.upTo:
 		case !isClosed(d.survey.made):
 			return c, d.survey.made
-		case !p.meets(d, d.survey.all):
-		case p.meets(d, d.survey.unstarted) && !isClosed(d.allStarted):
+		case !d.survey.all.meets(p):
+		case d.survey.unstarted.meets(p) && !isClosed(d.allStarted):
 			return c, d.allStarted
 		case !p.onlyUnstarted:
 			if ended := c.jobs.openWrite(p.hashSlots); ended != nil {
@@ -141,14 +142,6 @@ func (q *departures) obstacle(p precedence) (*conn, <-chan struct{}) {
 		}
 	}
 	return nil, nil
-}
-
-// meets reports whether a command must wait for some of a departed connection's writes.
-func (p precedence) meets(d *departure, writes hashSlotSet) bool {
-	if p.passes.isOf(d) {
-		writes.everywhere = false
-	}
-	return writes.meets(p.hashSlots)
 }
 
 func (q *departures) holdUp(p precedence) bool {
@@ -176,8 +169,13 @@ func (c *conn) awaitDeparted(ctx context.Context, p precedence, writes bool) err
 	if writes {
 		last = c.owed
 	}
-	for other, changed := c.server.departures.obstacle(p); other != nil; other, changed = c.server.departures.obstacle(p) {
-		for answered := other.answered.Load(); !isClosed(changed); {
+	for q := &c.server.departures; ; {
+		aside := q.stepAside(p)
+		other, changed := q.obstacle(p)
+		if other == nil {
+			return nil
+		}
+		for answered := other.answered.Load(); !isClosed(changed) && aside == q.stepAside(p); {
 			select {
 			case <-changed:
 			case <-time.After(min(c.server.moment(), probeTime)):
@@ -196,7 +194,6 @@ func (c *conn) awaitDeparted(ctx context.Context, p precedence, writes bool) err
 			}
 		}
 	}
-	return nil
 }
 
 // creditEnds returns the deadline of a departed connection's commands, whose time counts from the last answer to those that
@@ -244,25 +241,23 @@ func (c *conn) queueBehindDeparted(r *request) (err error) {
 	if !q.holdUp(p) {
 		return nil
 	}
-	if first := (precedence{p.upTo, p.hashSlots, true, nil}); q.holdUp(first) {
+	if first := (precedence{upTo: p.upTo, hashSlots: p.hashSlots, onlyUnstarted: true}); q.holdUp(first) {
 		ctx, done := c.untilOverdue(r.ctx, r.due, r.hashSlots)
-		c.holdUpReader(func() {
-			first.passes = c.passBequest(ctx, r, first)
-			err = c.awaitDeparted(ctx, first, r.writes)
-		})
-		p.passes = first.passes
+		c.holdUpReader(func() { err = c.awaitDeparted(ctx, first, r.writes) })
 		done()
 		c.makeUpForWait(r)
 	}
+	p.onlyOnKeys = true
 	if q.holdUp(p) {
-		r.behind, r.passes = p.upTo, p.passes
+		r.behind = p.upTo
 	}
 	return err
 }
 
 // awaitTurnIn is a job's wait. It ends early only if the connection breaks, after which nothing is sent.
+// The reader has already waited for the writes that go everywhere, or has passed them.
 func (c *conn) awaitTurnIn(hashSlots []int, r *request, earlier []*job) {
-	_ = c.awaitDeparted(context.Background(), precedence{upTo: r.behind, hashSlots: hashSlots, passes: r.passes}, false)
+	_ = c.awaitDeparted(context.Background(), precedence{upTo: r.behind, hashSlots: hashSlots, onlyOnKeys: true}, false)
 	awaitJobs(earlier...)
 }
 

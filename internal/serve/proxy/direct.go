@@ -16,8 +16,10 @@ import (
 type direct struct {
 	socket net.Conn
 	raw    syscall.RawConn // nil unless the socket is a plain one
-	// largeReads, if set, is held during each read of more than minInput. See inflow.go.
-	largeReads sync.Locker
+	// reads, if set, is held during each read. See inflow.go.
+	reads sync.Locker
+	// afterLargeRead, if set, follows each read that gives at least minInput, before reads is released.
+	afterLargeRead func()
 	// These are made once.
 	receive func(fd uintptr) (done bool)
 	send    func(fd uintptr)
@@ -39,11 +41,14 @@ func (d *direct) open(socket net.Conn, uses *cacheline.Footprint) {
 		if woken {
 			uses.Prefetch()
 		}
-		if len(d.bytes) > minInput && d.largeReads != nil {
-			d.largeReads.Lock()
-			defer d.largeReads.Unlock()
+		if d.reads != nil {
+			d.reads.Lock()
+			defer d.reads.Unlock()
 		}
 		woken = d.move(unix.SYS_RECVFROM, fd) == unix.EAGAIN
+		if d.moved >= minInput && d.afterLargeRead != nil {
+			d.afterLargeRead()
+		}
 		return !woken
 	}
 }
@@ -79,6 +84,16 @@ func (d *direct) unread() int {
 		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&n)))
 	})
 	return int(n)
+}
+
+// segments counts the packets with data that have arrived. It too may be called at any time.
+func (d *direct) segments() uint32 {
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	_ = d.raw.Control(func(fd uintptr) {
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	})
+	return info.Data_segs_in
 }
 
 // write returns how many bytes the socket took at once. An ordinary write of the rest will find any error.

@@ -138,7 +138,7 @@ func (h *hangUps) watch(c *conn) (forget func(), err error) {
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		delete(h.inflow.undrained, c)
+		delete(h.inflow.flowing, c)
 		if h.watched[number] == c {
 			delete(h.watched, number)
 		}
@@ -163,7 +163,7 @@ func (h *hangUps) serve(ctx context.Context, listener net.Listener, finish func(
 		defer h.mu.Unlock()
 		h.poller = -1
 		file.Close()
-		unix.Close(h.inflow.poller)
+		h.inflow.close()
 	}()
 	if isKernels {
 		err = h.askWhenReady(ctx, file)

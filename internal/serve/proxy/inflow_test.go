@@ -13,21 +13,32 @@ import (
 	"example.com/muster/internal/lab/require"
 )
 
+// A hiding says how a hang-up is hidden.
+type hiding struct {
+	halfFull    bool // the proxy cannot read ahead
+	login       bool // the pipeline's own AUTH has not been handled
+	smallWrites bool // the sender waits for an acknowledgement, though no buffer is full
+	outOfSight  bool // the kernel will not show the program's socket
+}
+
 func TestAHangUpBehindALongPipelineIsNotOvertaken(t *testing.T) {
-	for _, pooled := range []bool{false, true} {
-		if last := writeAfterALongPipeline(t, pooled, false); last != "new" {
-			t.Errorf("the key ends as %v (on a pooled connection: %v)", last, pooled)
+	for _, how := range []hiding{{}, {halfFull: true}, {login: true}, {smallWrites: true}, {outOfSight: true}} {
+		for _, pooled := range []bool{false, true} {
+			if last := writeAfterALongPipeline(t, pooled, how); last != "new" {
+				t.Errorf("%+v: the key ends as %v (on a pooled connection: %v)", how, last, pooled)
+			}
 		}
 	}
 }
 
-func TestOpenBugAHangUpBehindALongPipelineIsOvertakenWhileBuffersAreHalfFull(t *testing.T) {
-	openbug.MayShow(t, writeAfterALongPipeline(t, true, true) != "new", "a write of a program that had hung up replaced a confirmed one")
+func TestOpenBugAHangUpThatIsOutOfSightIsOvertaken(t *testing.T) {
+	last := writeAfterALongPipeline(t, true, hiding{halfFull: true, outOfSight: true})
+	openbug.MayShow(t, last != "new", "a write of a program that had hung up replaced a confirmed one")
 }
 
 // writeAfterALongPipeline returns the value that was written last. It holds the lock that every
 // reader needs after a read, so the first program's hang-up stays behind its pipeline.
-func writeAfterALongPipeline(t *testing.T, pooled, halfFull bool) any {
+func writeAfterALongPipeline(t *testing.T, pooled bool, how hiding) any {
 	var last atomic.Value
 	server := New(Config{Fleet: &stage{T: t, automatic: func(call string) (string, error) {
 		if value, isOfKey := strings.CutPrefix(call, "once SET k "); isOfKey {
@@ -35,7 +46,11 @@ func writeAfterALongPipeline(t *testing.T, pooled, halfFull bool) any {
 		}
 		return "+OK\r\n", nil
 	}}})
-	if halfFull {
+	greeting := "PING\r\n"
+	if how.login {
+		server.cfg.Password, greeting = "secret", "AUTH secret\r\n"
+	}
+	if how.halfFull {
 		server.buffered.Add(server.cfg.MaxBuffers / 2)
 	}
 	listener, err := Listen("127.0.0.1:0")
@@ -55,28 +70,49 @@ func writeAfterALongPipeline(t *testing.T, pooled, halfFull bool) any {
 		socket, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
 		if greet {
-			send(socket, "PING\r\n")
+			send(socket, greeting)
 			awaitReply(socket)
 		}
 		return socket
 	}
 
-	first := connect(true)
+	first := connect(!how.login)
 	require.NoError(t, first.(*net.TCPConn).SetWriteBuffer(1<<20))
 	var second net.Conn
 	if pooled {
 		second = connect(true)
 	}
 	server.hangUps.mu.Lock()
-	send(first, strings.Repeat("SET filler "+strings.Repeat("x", 8000)+"\r\n", 32)+"SET k old\r\n")
+	if how.outOfSight {
+		for _, c := range server.connections() {
+			c.flow.question = nil
+		}
+	}
+	switch {
+	case how.smallWrites:
+		for range 100 {
+			send(first, "SET f x\r\n")
+		}
+	case how.login:
+		send(first, greeting)
+		fallthrough
+	default:
+		send(first, strings.Repeat("SET filler "+strings.Repeat("x", 8000)+"\r\n", 32))
+	}
+	send(first, "SET k old\r\n")
 	require.NoError(t, first.(*net.TCPConn).CloseWrite())
 	if !pooled {
 		second = connect(false)
+	}
+	if how.login && !pooled {
+		send(second, greeting)
 	}
 	send(second, "SET k new\r\n")
 	server.hangUps.mu.Unlock()
 
 	awaitReply(second)
+	require.NoError(t, second.(*net.TCPConn).CloseWrite())
+	_, _ = io.Copy(io.Discard, second)
 	_, _ = io.Copy(io.Discard, first)
 	first.Close()
 	second.Close()

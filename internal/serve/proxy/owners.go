@@ -104,9 +104,9 @@ func (c *conn) fenceOwner(args [][]byte) func(context.Context) ([]byte, error) {
 		return nil
 	}
 	return func(ctx context.Context) ([]byte, error) {
-		b := &bequest{string(args[1]), argumentsOf(args)}
-		defer c.departure.bequest.Store(nil)
-		handedOver, err := c.server.cfg.Client.Raw().FenceOwner(ctx, b.owner, how, func() { c.departure.bequest.Store(b) })
+		stepped, ended := c.pace()
+		defer ended()
+		handedOver, err := c.server.cfg.Client.Raw().FenceOwner(ctx, string(args[1]), how, stepped)
 		return array(bulk("0"), integer(int64(handedOver))), err
 	}
 }

@@ -54,39 +54,55 @@ const (
 	anyHashSlot = keyspace.HashSlots + iota
 	// allHashSlots has only the writes that go everywhere, which are those that change a fence or a consumer.
 	allHashSlots
-	// subscriptionsSlot has only those that change a consumer. A take-over waits for consumers, so their reads must not wait for it.
+	// subscriptionsSlot has only those that change a consumer.
 	subscriptionsSlot
+	// strictSlot is like allHashSlots, for those writes themselves. They never step aside for each other.
+	strictSlot
 )
 
 var anywhere, fleetWide, subscriptions = []int{anyHashSlot}, []int{allHashSlots}, []int{subscriptionsSlot}
 
 func (r reach) hashSlots() []int {
 	if r.everywhere {
-		return anywhere
+		return []int{anyHashSlot, strictSlot}
 	}
 	return hashSlotsOf(r.routes)
 }
 
 // A hashSlotSet is the sum of some writes' reaches.
 type hashSlotSet struct {
-	everywhere bool
-	bits       []uint64 // nil while it is empty
+	// unseen stands for input that may write anything.
+	unseen                 bool
+	everywhere, subscribes bool
+	bits                   []uint64 // nil while it is empty
 }
 
 func (s *hashSlotSet) add(hashSlots []int) {
 	for _, hashSlot := range hashSlots {
 		if s.bits == nil {
-			s.bits = make([]uint64, subscriptionsSlot/64+1)
+			s.bits = make([]uint64, allHashSlots/64+1)
 			s.add(anywhere)
 		}
 		s.bits[hashSlot/64] |= 1 << (hashSlot % 64)
 	}
 }
 
-func (s *hashSlotSet) clone() hashSlotSet { return hashSlotSet{s.everywhere, slices.Clone(s.bits)} }
+func (s hashSlotSet) clone() hashSlotSet {
+	s.bits = slices.Clone(s.bits)
+	return s
+}
 
-func (s *hashSlotSet) meets(hashSlots []int) bool {
-	return slices.ContainsFunc(hashSlots, func(hashSlot int) bool {
-		return s.everywhere && hashSlot != subscriptionsSlot || s.bits != nil && s.bits[hashSlot/64]&(1<<(hashSlot%64)) != 0
+// meets reports whether a command must wait for some of these writes.
+func (s *hashSlotSet) meets(p precedence) bool {
+	return slices.ContainsFunc(p.hashSlots, func(hashSlot int) bool {
+		switch {
+		case s.unseen:
+			return true
+		case hashSlot == subscriptionsSlot:
+			return s.subscribes && !p.onlyOnKeys
+		case hashSlot == strictSlot:
+			return s.everywhere
+		}
+		return s.everywhere && !p.onlyOnKeys || s.bits != nil && s.bits[hashSlot/64]&(1<<(hashSlot%64)) != 0
 	})
 }

@@ -10,12 +10,9 @@ import (
 // It needs no answer from the fleet: the reader makes it at the end of the input, or the intake does if it gets there first.
 type survey struct {
 	once sync.Once
-	made chan struct{} // is closed once the next four are set
+	made chan struct{} // is closed once the next two are set
 	// unstarted has the writes that had no jobs yet, and all has the others too.
 	unstarted, all hashSlotSet
-	// fence has the arguments of an OWNER.FENCE, if no other of them goes everywhere. hasOneDatabase means that those say all.
-	fence          string
-	hasOneDatabase bool
 
 	// The rest is where the command that the reader is handling begins. mu also guards the input's buffer.
 	mu          sync.Mutex
@@ -56,8 +53,7 @@ func (c *conn) surveyInput() {
 	defer s.mu.Unlock()
 	ahead, whole := c.in.rest()
 	if !whole {
-		s.unstarted.everywhere = true
-		s.unstarted.add(subscriptions)
+		s.unstarted.unseen = true
 		return
 	}
 	s.unstarted.add(s.transaction)
@@ -65,14 +61,7 @@ func (c *conn) surveyInput() {
 		if !cmd.Takes(len(words)) {
 			continue
 		}
-		if cmd.rules&changesConsumer != 0 {
-			s.unstarted.add(subscriptions)
-		}
-		if cmd.Name == "OWNER.FENCE" && !s.unstarted.everywhere {
-			s.fence, s.hasOneDatabase = argumentsOf(words[1:]), len(c.server.cfg.Databases) == 1
-		} else if cmd.rules&everyHashSlot != 0 {
-			s.fence = ""
-		}
+		s.unstarted.subscribes = s.unstarted.subscribes || cmd.rules&changesConsumer != 0
 		for _, prefix := range c.server.cfg.Databases {
 			_, prefixed := cmd.appendOwn(nil, nil, prefix, words)
 			r := c.server.reachOf(cmd, prefixed)
