@@ -30,6 +30,8 @@ type departures struct {
 type departure struct {
 	ticket atomic.Uint64 // 0 until it has departed
 	left   bool          // the queue, for good. departures.mu guards it
+	// wasBusy means that it had a job when it departed.
+	wasBusy atomic.Bool
 	// begun ends when it has departed.
 	begun context.Context
 	begin context.CancelFunc
@@ -53,6 +55,7 @@ func (c *conn) depart() {
 		return
 	}
 	ticket := q.last.Load() + 1
+	d.wasBusy.Store(!c.jobs.isEmpty())
 	d.ticket.Store(ticket)
 	q.queue.Store(new(append(q.present(), c)))
 	q.last.Store(ticket)

@@ -45,13 +45,35 @@ func (cmd *command) fingerprint(words [][]byte) fingerprint {
 	return fingerprint(hash | 1)
 }
 
-func (t *transaction) fingerprint() (all fingerprint) {
-	for i, cmd := range t.commands {
-		if one := cmd.fingerprint(t.words[i]); one != 0 {
-			all = (all*31+one)<<1 | 1
-		}
+// then returns a transaction's fingerprint after one more command.
+func (all fingerprint) then(one fingerprint) fingerprint {
+	if one == 0 {
+		return all
 	}
-	return all
+	return (all*31+one)<<1 | 1
+}
+
+// A printer finds the fingerprints of commands that have not started, supposing one database.
+type printer struct {
+	inTransaction bool
+	transaction   fingerprint
+}
+
+// take returns the fingerprint of what a command would start.
+func (p *printer) take(cmd *command, words [][]byte) (print fingerprint) {
+	switch {
+	case cmd.Name == "MULTI":
+		*p = printer{inTransaction: true}
+	case cmd.Name == "EXEC":
+		print, *p = p.transaction, printer{}
+	case cmd.Name == "DISCARD":
+		*p = printer{}
+	case p.inTransaction:
+		p.transaction = p.transaction.then(cmd.fingerprint(words))
+	default:
+		print = cmd.fingerprint(words)
+	}
+	return print
 }
 
 // givenUp are the writes whose resends have yet to come.
@@ -62,8 +84,16 @@ type givenUp struct {
 }
 
 // noteGivenUp is part of the survey, so it comes before any resend is handled.
-func (c *conn) noteGivenUp() {
-	prints, g := c.jobs.unansweredPrints(), &c.server.givenUp
+// A library resends a whole pipeline, so while any of that is unanswered, all its writes count.
+func (c *conn) noteGivenUp(unstarted []fingerprint) {
+	g := &c.server.givenUp
+	prints, answered := c.jobs.pipelinePrints()
+	if d := &c.departure; d.wasBusy.Load() || d.survey.unstarted.bits != nil {
+		prints = append(prints, answered...)
+	}
+	if !c.broken() { // or they will never start
+		prints = append(prints, unstarted...)
+	}
 	if len(prints) == 0 || !c.broken() && (c.stopped.Load() || c.in.silentFor() < shortestPatience) {
 		return
 	}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -77,4 +78,47 @@ func TestAWriteThatCannotBeAResendIsApplied(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheAnsweredPartOfAResentPipelineIsRefusedToo(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		gone, p := s.connect(), s.connect()
+		gone.send("INCR earlier")
+		s.answer("once INCR earlier", ":1")
+		gone.expect(":1")
+		gone.send("INCR n", "SET k v")
+		s.answer("once INCR n", ":1")
+		time.Sleep(time.Second)
+		gone.hangUp()
+		s.answer("once SET k v", "+OK")
+		p.send("INCR n", "INCR earlier")
+		time.Sleep(readAheadAfter)
+		p.expect("-ERR RESENT...")
+		s.answer("once INCR earlier", ":2")
+	})
+}
+
+func TestThePartOfAResentPipelineThatHadNotBegunIsRefusedToo(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		last := []string{"INCR n", "MULTI", "INCR m", "GET m", "INCR m", "EXEC"}
+		s.giveUpOn(append(slices.Repeat([]string{"SET k v"}, window+1), last...)...)
+		p := s.connect()
+		p.send(last...)
+		time.Sleep(readAheadAfter)
+		p.expect("-ERR RESENT...", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "-ERR RESENT...")
+	})
+}
+
+func TestAPipelineThatWasAnsweredInFullMakesNoResend(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		gone := s.connect()
+		gone.send("INCR n", "INCR m")
+		s.answer("once INCR n", ":1")
+		s.answer("once INCR m", ":1")
+		gone.expect(":1", ":1")
+		time.Sleep(time.Second)
+		gone.hangUp()
+		s.connect().send("INCR n")
+		s.answer("once INCR n", ":2")
+	})
 }

@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"example.com/muster/internal/serve/frontend/resp"
@@ -19,6 +21,7 @@ type survey struct {
 	from        int
 	framer      resp.Framer
 	transaction []int // the hash slot of an open one
+	printer     printer
 }
 
 // nextCommand is input.next, and notes the place.
@@ -27,6 +30,10 @@ func (c *conn) nextCommand(limit int) ([][]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.from, s.framer, s.transaction = c.input.taken, c.input.framer, s.transaction[:0]
+	s.printer = printer{}
+	if t := c.transaction; t != nil {
+		s.printer = printer{true, t.print}
+	}
 	if t := c.transaction; t != nil && t.keys > 0 {
 		s.transaction = append(s.transaction, t.hashSlot)
 	}
@@ -37,36 +44,46 @@ func (c *conn) nextCommand(limit int) ([][]byte, error) {
 func (c *conn) makeSurvey() {
 	s := &c.departure.survey
 	s.once.Do(func() {
-		c.surveyInput()
+		prints := c.surveyInput()
 		c.endSolo()
 		s.all = s.unstarted.clone()
 		s.all.add(c.jobs.hashSlotsWritten())
-		c.noteGivenUp()
+		c.noteGivenUp(prints)
 		close(s.made)
 	})
 }
 
 // surveyInput allows for any database, since the input may select another. Input that it cannot see may write anything.
-func (c *conn) surveyInput() {
+// It returns the fingerprints of the writes that it can see.
+func (c *conn) surveyInput() (prints []fingerprint) {
 	s := &c.departure.survey
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ahead, whole := c.in.rest()
+	s.unstarted.unseen = !whole
 	if !whole {
-		s.unstarted.unseen = true
-		return
+		return nil
 	}
 	s.unstarted.add(s.transaction)
-	for cmd, words := range c.server.writesIn(s.framer, append([]piece{{bytes: c.input.buf[s.from:]}}, ahead...)) {
-		if !cmd.Takes(len(words)) {
+	prefixes := slices.Collect(maps.Values(c.server.cfg.Databases))
+	printers := slices.Repeat([]printer{s.printer}, len(prefixes))
+	for cmd, words := range c.server.commandsIn(s.framer, append([]piece{{bytes: c.input.buf[s.from:]}}, ahead...)) {
+		writes := cmd.alwaysWrites()
+		if !cmd.Takes(len(words)) || !writes && cmd.rules&neverQueued == 0 {
 			continue
 		}
 		s.unstarted.subscribes = s.unstarted.subscribes || cmd.rules&changesConsumer != 0
-		for _, prefix := range c.server.cfg.Databases {
+		for i, prefix := range prefixes {
 			_, prefixed := cmd.appendOwn(nil, nil, prefix, words)
-			r := c.server.reachOf(cmd, prefixed)
-			s.unstarted.everywhere = s.unstarted.everywhere || r.everywhere
-			s.unstarted.add(hashSlotsOf(r.routes))
+			if print := printers[i].take(cmd, prefixed); print != 0 && len(prints) < mostGivenUp {
+				prints = append(prints, print)
+			}
+			if writes {
+				r := c.server.reachOf(cmd, prefixed)
+				s.unstarted.everywhere = s.unstarted.everywhere || r.everywhere
+				s.unstarted.add(hashSlotsOf(r.routes))
+			}
 		}
 	}
+	return prints
 }
