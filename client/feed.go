@@ -39,6 +39,7 @@ type reader struct {
 	concurrent   bool
 	subscribes   bool // where a group lacks the consumer
 	poll         time.Duration
+	room         *pageRoom    // nil if there is no bound
 	progressed   atomic.Int64 // the reading of clock when one of its functions last began
 	turn         sync.Mutex   // held while one of its functions runs, unless it is concurrent
 }
@@ -178,7 +179,11 @@ func (f *feed) awaitTurn(ctx context.Context) error {
 
 // handlePage reads a page, delivers it and acknowledges it.
 func (f *feed) handlePage(ctx context.Context) error {
-	reply, err := f.command(ctx, harmless, ".READ", "COUNT", f.pageSize)
+	reply, release, err := f.room.read(ctx, func() ([]byte, error) { return f.command(ctx, harmless, ".READ", "COUNT", f.pageSize) }, func() func() {
+		f.progress().Store(int64(clock()))
+		return f.giveSignsOfLife(ctx)
+	})
+	defer release()
 	page := fieldsOf(reply, &err)
 	cursor, missed := page.text(), page.number()
 	count, events := new(*page).take('*'), page.array()
@@ -192,6 +197,7 @@ func (f *feed) handlePage(ctx context.Context) error {
 	stopSigns := f.giveSignsOfLife(ctx)
 	err = f.deliver(ctx, missed, events)
 	stopSigns()
+	release() // the acknowledgement may have to outlast an outage
 	if err != nil {
 		f.failed = true
 		return err

@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"time"
+
+	"example.com/muster/internal/config/redact"
 )
 
 // A Hook is called as each command begins, with the caller's context, and returns a function that is called
@@ -97,7 +99,7 @@ func (c *Client) log(level slog.Level, message string, args ...any) {
 
 // writeLog runs until the client is closed and no record is left.
 func (c *Client) writeLog() {
-	for handler := c.options.Logger.Handler(); c.ctx.Err() == nil || len(c.records) > 0; {
+	for handler := redact.Logger(c.options.Logger).Handler(); c.ctx.Err() == nil || len(c.records) > 0; {
 		select {
 		case record := <-c.records:
 			if handler.Enabled(context.Background(), record.Level) {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // These are Raw's calls that take several commands. A refusal is an error here, as it is from a Store, since any step may cause it.
@@ -89,6 +91,8 @@ type RawConsumer struct {
 	Name string
 	// Expiries says that the name was given to [Client.Subscribe], and not to [Client.SubscribeEvents].
 	Expiries bool
+	// Room, if set, bounds the bytes of the pages that are being handled, and may be shared. One page of each consumer needs none.
+	Room *semaphore.Weighted
 	// Handle is given either a count of missed events or a page. It is called for several groups at once.
 	Handle func(ctx context.Context, missed int64, events [][]byte) error
 }
@@ -100,7 +104,7 @@ func (r Raw) Consume(ctx context.Context, consumer RawConsumer) error {
 		family = allExpiries
 	}
 	return r.client.consume(ctx, &reader{
-		family: family, name: consumer.Name, concurrent: true,
+		family: family, name: consumer.Name, concurrent: true, room: newPageRoom(consumer.Room),
 		missed: func(ctx context.Context, _ int, count int64) error { return consumer.Handle(ctx, count, nil) },
 		handle: func(ctx context.Context, events *fields) error {
 			var page [][]byte

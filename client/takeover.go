@@ -30,8 +30,18 @@ const (
 //
 // It does not fence a Create. For an owner that has failed, [Client.FenceOwner] does that, and is much faster.
 func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) string) ([]Info, error) {
-	var mu sync.Mutex
 	var taken []Info
+	err := s.takeOver(ctx, filter, heir, func(info Info) { taken = append(taken, info) })
+	return taken, err
+}
+
+// TakeOver is [Store.TakeOver] for one heir. It keeps nothing, and calls took for one session at a time.
+func (r Raw) TakeOver(ctx context.Context, filter Filter, heir string, took func(Info)) error {
+	return Bytes(r.client).takeOver(ctx, filter, func(Info) string { return heir }, took)
+}
+
+func (s *Store[T]) takeOver(ctx context.Context, filter Filter, heir func(Info) string, took func(Info)) error {
+	var mu sync.Mutex
 	take := func(ctx context.Context, info Info) error {
 		mu.Lock()
 		owner := heir(info)
@@ -46,14 +56,14 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 		if handed {
 			mu.Lock()
 			defer mu.Unlock()
-			taken = append(taken, info)
+			took(info)
 		}
 		return err
 	}
 	groups := s.client.atOnce(min(takeOverGroups, len(*s.client.fleet.anchors.Load())))
 	handovers := s.client.atOnce(groups*takeOverHandovers) / groups
 	places := new(sync.Map)
-	err := s.client.wherever(ctx, filter.Prefix, groups, func(ctx context.Context, a anchor) (failure error) {
+	return s.client.wherever(ctx, filter.Prefix, groups, func(ctx context.Context, a anchor) (failure error) {
 		err := s.client.eachPage(ctx, a, places, filter, func(page []Info) bool {
 			failure = firstError(failure, each(page, handovers, func(info Info) error { return take(ctx, info) }))
 			return true
@@ -67,7 +77,6 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 		}
 		return firstError(failure, err)
 	})
-	return taken, err
 }
 
 // handOverListed hands over a session that a listing gave, unless it has gone or changed hands since.

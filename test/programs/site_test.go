@@ -131,6 +131,9 @@ func (s *site) spawn(words ...string) *daemon {
 		if _, race, found := strings.Cut(string(text), "DATA RACE"); found {
 			s.Errorf("%s has a data race:%.5000s", words[0], race)
 		}
+		if len(words) > 1 && words[1] == "proxy" && (rig.Leak(string(text)) != nil || strings.Contains(string(text), "program:")) {
+			s.Errorf("the proxy's log names a session:\n%.5000s", text)
+		}
 		if s.Failed() {
 			s.Logf("%s ends its log with:\n%s", words[0], tail(string(text)))
 		}

@@ -86,7 +86,7 @@ func gatewayOf(t testing.TB, binary string, f *rig.Fleet, flags ...string) *gate
 	g.args = append([]string{"udsf", "--dir", f.Config.Dir, "--listen", listen, "--http", g.web, "--storage", g.storage, "--timeout", "80s"}, flags...)
 	g.client = &http.Client{Transport: &http.Transport{Protocols: onlyHTTP2()}}
 	t.Cleanup(func() {
-		if log := g.logged(); t.Failed() || strings.Contains(log, "panic") || strings.Contains(log, "DATA RACE") {
+		if log := g.logged(); t.Failed() || strings.Contains(log, "panic") || strings.Contains(log, "DATA RACE") || rig.Leak(log) != nil {
 			t.Errorf("the gateway's log:\n%.4000s", log)
 		}
 	})

@@ -74,7 +74,7 @@ func TestImportsPointOneWay(t *testing.T) {
 
 // Programs link the client, so it must not bring the state machine or a server along.
 func TestTheClientImportsOnlySmallPackages(t *testing.T) {
-	small := []string{"config/tlswear", "config/password", "config/priority", "config/resolver", "serve/replies", "store/binfmt", "store/bounded", "store/cacheline", "store/filter", "store/keyspace", "store/writeid"}
+	small := []string{"config/tlswear", "config/password", "config/priority", "config/redact", "config/resolver", "serve/replies", "store/binfmt", "store/bounded", "store/cacheline", "store/filter", "store/keyspace", "store/writeid"}
 	for name, p := range packages(t, append([]string{"../client", "../client/goredis", "../client/internal/*"}, small...)...) {
 		for _, path := range p.Imports {
 			if other, ours := strings.CutPrefix(path, internal); ours && !slices.Contains(small, other) {

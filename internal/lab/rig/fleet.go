@@ -224,7 +224,7 @@ func (f *Fleet) command(p *Process) *exec.Cmd {
 // Processes returns every process that was ever started, in order.
 func (f *Fleet) Processes() []*Process { return f.processes }
 
-// Crashes reports every process that panicked, raced, or exited unexpectedly.
+// Crashes reports every process that panicked, raced, exited unexpectedly, or logged a key.
 func (f *Fleet) Crashes() error {
 	var crashes []error
 	for _, p := range f.processes {

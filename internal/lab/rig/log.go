@@ -66,7 +66,7 @@ func (p *Process) takeWatches(line string) (due []func()) {
 	return due
 }
 
-// crash says what went wrong, if the process exited unexpectedly or the race detector spoke.
+// crash says what went wrong, if the process exited unexpectedly, the race detector spoke, or its log names a session.
 func (p *Process) crash() error {
 	log := p.Log()
 	if p.MayPanicWith != "" && strings.Contains(log, "\npanic: "+p.MayPanicWith) {
@@ -76,6 +76,9 @@ func (p *Process) crash() error {
 		if _, rest, found := strings.Cut("\n"+log, sign); found {
 			return fmt.Errorf("%v crashed:%s%.4000s", p, sign, rest)
 		}
+	}
+	if err := Leak(log); err != nil {
+		return fmt.Errorf("%v: %w", p, err)
 	}
 	if !p.Running() && !p.doomed.Load() {
 		return fmt.Errorf("%v exited unexpectedly with %v:\n%s", p, p.cmd.ProcessState, p.LogTail())

@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/redact"
 	"example.com/muster/internal/operate/admin"
 )
 
@@ -12,13 +14,15 @@ import (
 const resumeCheck = 2 * time.Second
 
 // KeepResuming finishes each repair that has stopped in the folder, once every group serves. It runs until ctx ends.
+// Its output is a service's log, and so names no session. `muster recover --aliases` shows what needs an operator.
 // A new folder, such as a pod's, lacks its predecessor's note. So it then asks the fleet, until that has once answered in full.
 func (j RepairJob) KeepResuming(ctx context.Context, isNewFolder bool, failed func(error)) {
+	j.Out = redact.Writer(j.Out)
 	for admin.Pause(ctx, resumeCheck) {
 		isNewFolder = isNewFolder && !j.Config.OwesRepair() && j.noteIfOwed(ctx) != nil
 		if j.Config.OwesRepair() {
 			if err := j.resume(ctx); err != nil && ctx.Err() == nil {
-				failed(err)
+				failed(errors.New(redact.Text(err.Error())))
 			}
 		}
 	}

@@ -2,11 +2,13 @@ package proxy
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/muster/internal/config/redact"
 	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
@@ -199,7 +201,7 @@ func (c *conn) dispatch(words [][]byte) {
 		c.refuse(needPassword)
 	case cmd == nil:
 		c.server.metrics.unknown.Inc()
-		c.server.warn("refused a command that the proxy does not have", "command", resp.Quote(words[0]))
+		c.server.warn("refused a command that the proxy does not have", "command", nameForLog(words[0]))
 		c.refuse("ERR unknown command " + string(resp.Quote(words[0])) + ": see docs/start/proxy.md")
 	case !cmd.Takes(len(words)):
 		c.refuse("ERR wrong number of arguments for '" + strings.ToLower(cmd.Name) + "' command")
@@ -223,4 +225,14 @@ func (c *conn) dispatch(words [][]byte) {
 			c.reply(reply)
 		}
 	}
+}
+
+var commandName = regexp.MustCompile(`^[A-Za-z.]{1,32}$`)
+
+// nameForLog leaves out a first word that is no name, and so may be a key or a part of a value.
+func nameForLog(word []byte) string {
+	if commandName.Match(word) {
+		return string(word)
+	}
+	return redact.Mark
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/muster/client"
 )
@@ -48,6 +49,8 @@ type consumers struct {
 	byName map[consumerName]*consumer
 	// pages has each that is waiting for its ACK, by its cursor.
 	pages sync.Map
+	// room has the bytes that their pages share.
+	room *semaphore.Weighted
 }
 
 type consumer struct {
@@ -87,7 +90,7 @@ func (s *Server) consumer(name consumerName, prefix string) *consumer {
 	all.byName[name] = k
 	go func() {
 		k.err = s.cfg.Client.Raw().Consume(ctx, client.RawConsumer{
-			Name: name.name, Expiries: name.expiries,
+			Name: name.name, Expiries: name.expiries, Room: all.room,
 			Handle: func(ctx context.Context, missed int64, events [][]byte) error {
 				return all.lend(ctx, k, name, missed, name.inDatabase(events, prefix))
 			},

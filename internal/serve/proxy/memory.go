@@ -2,7 +2,7 @@ package proxy
 
 import "time"
 
-// The proxy's memory is of three kinds.
+// The proxy's memory is of three kinds, besides consumers' pages and take-overs, which have the bounds below.
 //
 // A connection takes connectionCost, and there are at most Config.MaxClients.
 //
@@ -25,6 +25,11 @@ const (
 	// pageCost is the greatest page of a listing of keys.
 	pageCost = 256 << 10
 
+	// maxTakeOvers bounds the SESSION.TAKEOVERs in progress, each of which has a page of eight groups, and 2,048 calls.
+	maxTakeOvers = 4
+	// maxPagesAhead bounds the bytes of all consumers' pages, besides one for each. A page is kept twice.
+	maxPagesAhead = 16 << 20
+
 	// window bounds the keys of one connection's commands in progress, unless one command has more.
 	window = 128
 	// maxValues bounds the reply to one MGET, as the voters do.
@@ -44,7 +49,7 @@ const (
 
 // Memory returns the most that the proxy keeps, with some room for garbage.
 func (s *Server) Memory() int64 {
-	return int64(s.cfg.MaxClients)*connectionCost + s.cfg.MaxBuffers + 2*maxWork
+	return int64(s.cfg.MaxClients)*connectionCost + s.cfg.MaxBuffers + 2*maxWork + 2*maxPagesAhead
 }
 
 // connectionShare is the most that a connection may hold and still start a command, and the largest reply to KEYS.

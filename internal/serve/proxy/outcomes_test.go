@@ -1,10 +1,14 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,17 +30,19 @@ func TestATakeOverThatAnOverloadInterruptsAccountsForAllItsRuns(t *testing.T) {
 	for want, last := range map[string]error{"*2 *3 $1 a :0 :0 *3 $1 b :0 :0": nil, "closed": client.ErrUnavailable} {
 		play(t, Config{}, func(s *stage) {
 			runs := 0
-			takeOver := func(context.Context) ([]client.Info, error) {
+			takeOver := func(_ context.Context, took func(client.Info)) error {
 				runs++
 				if runs == 1 {
-					return []client.Info{{Key: "b"}}, client.ErrOverloaded
+					took(client.Info{Key: "b"})
+					return client.ErrOverloaded
 				} else if last != nil {
-					return nil, last
+					return last
 				}
-				return []client.Info{{Key: "a"}}, nil
+				took(client.Info{Key: "a"})
+				return nil
 			}
 			cmd := s.server.commands["SESSION.TAKEOVER"]
-			cmd.local = fleetWrite(func(*conn, [][]byte) func(context.Context) ([]byte, error) { return listTaken("", takeOver) }).alone(cmd)
+			cmd.local = fleetWrite(func(c *conn, _ [][]byte) func(context.Context) ([]byte, error) { return c.listTaken("", takeOver) }).alone(cmd)
 			p := s.connect()
 			p.send("SESSION.TAKEOVER old new")
 			time.Sleep(time.Second)
@@ -85,4 +91,43 @@ func TestAConsumerThatEndedBetweenTwoReadsIsStillReportedMissing(t *testing.T) {
 		s.answer("EVENTS.VERSION b c", "$-1")
 		p.expect("-NOTFOUND...")
 	})
+}
+
+func TestATakeOverWhoseReplyOutgrowsTheBuffersIsFinishedWithoutIt(t *testing.T) {
+	play(t, Config{MaxBuffers: 1 << 20}, func(s *stage) {
+		var most atomic.Int64
+		finished := make(chan struct{})
+		takeOver := func(ctx context.Context, took func(client.Info)) error {
+			for range 2000 {
+				took(client.Info{Key: strings.Repeat("k", 1000)})
+				most.Store(max(most.Load(), s.server.buffered.Load()))
+			}
+			if ctx.Err() == nil {
+				close(finished)
+			}
+			return nil
+		}
+		cmd := s.server.commands["SESSION.TAKEOVER"]
+		cmd.local = fleetWrite(func(c *conn, _ [][]byte) func(context.Context) ([]byte, error) { return c.listTaken("", takeOver) }).alone(cmd)
+		p := s.connect()
+		p.send("SESSION.TAKEOVER old new")
+		p.expect("closed")
+		if !isClosed(finished) || most.Load() < 1<<19 || most.Load() > 1<<20 {
+			s.Errorf("finished: %v, with up to %d bytes counted", isClosed(finished), most.Load())
+		}
+	})
+}
+
+func TestTheLogHasNoKeyThatAnErrorQuotes(t *testing.T) {
+	var log bytes.Buffer
+	play(t, Config{Log: slog.New(slog.NewTextHandler(&log, nil))}, func(s *stage) {
+		for _, kind := range []error{client.ErrUnavailable, client.ErrUnknown} {
+			s.connect().send("SET k v")
+			s.end("once SET k v", "", &client.TransactionError{Key: "imsi-1", Err: kind})
+		}
+		s.connect().send("imsi-2 v", "FLUSHDB")
+	})
+	if text := log.String(); strings.Count(text, "\n") != 4 || strings.Contains(text, "imsi") || !strings.Contains(text, "FLUSHDB") {
+		t.Errorf("the log is:\n%s", text)
+	}
 }

@@ -159,28 +159,55 @@ func (c *conn) takeOver(args [][]byte) func(context.Context) ([]byte, error) {
 	if tags != nil {
 		filter.Where = client.And(tags...)
 	}
-	return listTaken(database, func(ctx context.Context) ([]client.Info, error) {
-		return client.Bytes(c.server.cfg.Client).TakeOver(ctx, filter, func(client.Info) string { return heir })
+	return c.listTaken(database, func(ctx context.Context, took func(client.Info)) error {
+		return c.server.cfg.Client.Raw().TakeOver(ctx, filter, heir, took)
 	})
 }
 
+var errManyTakeOvers = errors.New("other take-overs are in progress")
+
 // listTaken returns the call of a take-over. An overload may end that half way, so its reply covers all the calls so far.
-func listTaken(database string, takeOver func(context.Context) ([]client.Info, error)) func(context.Context) ([]byte, error) {
-	var taken []client.Info
+// The rows count as the connection's buffers. If that gets it closed, the take-over goes on without them.
+func (c *conn) listTaken(database string, takeOver func(context.Context, func(client.Info)) error) func(context.Context) ([]byte, error) {
+	type row struct {
+		key            string
+		version, fence int64
+	}
+	var rows []row
+	var held int64
+	tookSome := false
+	took := func(info client.Info) {
+		tookSome = true
+		if c.broken() {
+			rows = nil
+			return
+		}
+		rows = append(rows, row{strings.Clone(info.Key[len(database):]), info.Version, info.Fence})
+		size := int64(2 * (len(info.Key) + wordCost)) // here, and in the reply
+		held += size
+		c.out.hold(size)
+	}
 	return func(ctx context.Context) ([]byte, error) {
-		more, err := takeOver(ctx)
-		taken = append(taken, more...)
+		c.out.hold(held)
+		defer func() { c.out.hold(-held) }()
+		err := errManyTakeOvers
+		if c.server.takeOvers.Acquire(ctx, 1) == nil {
+			err = takeOver(ctx, took)
+			c.server.takeOvers.Release(1)
+		}
 		switch {
-		case err != nil && len(taken) > 0:
+		case err != nil && tookSome:
 			return nil, errors.Join(errHalfDone, err)
 		case errors.Is(err, client.ErrFenced):
 			return heirIsFenced, nil
+		case tookSome && c.broken():
+			return nil, errAbandoned
 		}
-		slices.SortFunc(taken, func(a, b client.Info) int { return strings.Compare(a.Key, b.Key) })
-		each := make([][]byte, len(taken))
-		for i, info := range taken {
-			each[i] = array(bulk(info.Key[len(database):]), integer(info.Version), integer(info.Fence))
+		slices.SortFunc(rows, func(a, b row) int { return strings.Compare(a.key, b.key) })
+		reply := appendLine(make([]byte, 0, held/2), '*', int64(len(rows)))
+		for _, r := range rows {
+			reply = appendLine(appendLine(appendBulk(appendLine(reply, '*', 3), r.key), ':', r.version), ':', r.fence)
 		}
-		return array(each...), err
+		return reply, err
 	}
 }

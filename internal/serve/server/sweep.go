@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/redact"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/serve/sweeper"
 	"example.com/muster/internal/store/session"
@@ -13,7 +14,7 @@ import (
 // sweep reclaims unused aliases whenever this voter leads, until ctx ends.
 func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
-		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, OwnLogin: s.sweeperLogin, Names: s.names, Log: s.log,
+		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, OwnLogin: s.sweeperLogin, Names: s.names, Log: redact.Logger(s.log),
 		Reservations: func() ([]int, uint64) { return s.reservations(ctx) }, Leads: s.elected,
 		Store: func(read func(*session.Store, bool)) bool { return s.readStore(ctx, read) },
 		Proof: func(group int) string { return courier.Sender(s.cfg.Group, group, s.credentials.GroupKey()) },

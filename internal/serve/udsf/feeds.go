@@ -76,7 +76,7 @@ func (f feed) follow(ctx context.Context) {
 			}
 		}
 		if err != nil && ctx.Err() == nil {
-			f.Log.Warn("notices are delayed", "consumer", f.name, "error", withoutKey(err))
+			f.Log.Warn("notices are delayed", "consumer", f.name, "error", err)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/redact"
 	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/udsf/sbi"
 	"example.com/muster/internal/serve/web"
@@ -68,6 +69,7 @@ type Gateway struct {
 
 // New opens the storages, and creates those that are new.
 func New(ctx context.Context, config Config) (*Gateway, error) {
+	config.Log = redact.Logger(config.Log)
 	g := &Gateway{
 		Config: config, realms: map[string]map[string]*storage{}, longSearches: make(chan struct{}, longSearchesAtOnce),
 		gate:   &sbi.Gate{Instance: config.Instance, MaxRequests: int64(config.MaxRequests), MaxBytes: MaxBuffers},
@@ -140,7 +142,7 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, op operation) {
 		if problem == sbi.ErrCongested {
 			g.gate.Shed()
 		} else if problem.Status == http.StatusInternalServerError {
-			g.warn("a request has failed", "operation", op.name, "error", withoutKey(err))
+			g.warn("a request has failed", "operation", op.name, "error", err)
 		}
 		q.fail(problem)
 	}

@@ -85,6 +85,3 @@ func problemOf(err error) *sbi.Problem {
 func hasTooManyLabels(err error) bool {
 	return errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), string(resp.TooManyLabels))
 }
-
-// withoutKey returns an error's text for the log. A voter's NOPERM goes on to quote the key, which may name a subscriber.
-func withoutKey(err error) string { return strings.SplitAfter(err.Error(), "NOPERM")[0] }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Nearly all of a snapshot is records. A Loader does a third of each insert itself: it places the record in its table. Two
@@ -82,7 +84,7 @@ func (f *recordFollower) finish() error {
 	for _, r := range f.alike {
 		key := keyOf(r.table.at(r.row))
 		if _, taken := r.table.find(key); taken {
-			return fmt.Errorf("key %q comes twice", key)
+			return fmt.Errorf("a key of hash slot %d comes twice", keyspace.HashSlot(key))
 		}
 		r.table.index.add(key, r.row)
 	}

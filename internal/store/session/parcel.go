@@ -294,7 +294,7 @@ func CheckPiece(m *keyspace.Move, piece []byte) error {
 			it.kind == itemReservation && !r.isSoundReservation():
 			return errors.New("a record in the parcel is malformed")
 		case !m.Has(keyspace.HashSlot(r.key)):
-			return fmt.Errorf("key %q is not in the hash slots that are moving", r.key)
+			return fmt.Errorf("a key of hash slot %d is not in the hash slots that are moving", keyspace.HashSlot(r.key))
 		}
 	}
 	return nil
