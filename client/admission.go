@@ -52,6 +52,27 @@ type admission struct {
 type share struct {
 	calls   atomic.Int64
 	stalled atomic.Bool // its calls were late in the watchdog's last round
+	// down spares it the lower bound. It follows stalled, except in a group that answers in clumps.
+	down atomic.Bool
+	// Only the watchdog uses these: how long it has been stalled, and for how much longer its last stall is remembered.
+	stalledFor, remembered time.Duration
+}
+
+// clumpMemory is how long a stall that has ended makes the next one look like a gap between clumps of answers.
+const clumpMemory = time.Second
+
+// judge is called in each of the watchdog's rounds in which the group has calls.
+func (s *share) judge() (down bool) {
+	if s.stalled.Load() {
+		s.stalledFor += watchEvery
+		down = s.remembered == 0 || s.stalledFor > longestAllowance
+	} else if s.stalledFor > 0 {
+		s.stalledFor, s.remembered = 0, clumpMemory
+	} else {
+		s.remembered = max(s.remembered-watchEvery, 0)
+	}
+	s.down.Store(down)
+	return down
 }
 
 // admit counts a call as in progress, if there is room. It returns how many then are, or 0 if there is none.
@@ -66,7 +87,7 @@ func (a *admission) admitEmergency(s *share) int64 { return a.admitWithin(s, a.m
 func (a *admission) admitWithin(s *share, bound, timesFree int64) int64 {
 	all := a.count(s)
 	need := (s.calls.Load()-1)/timesFree + all - 1
-	if all > 1 && need >= bound && (need >= a.maxCalls || !s.stalled.Load()) {
+	if all > 1 && need >= bound && (need >= a.maxCalls || !s.down.Load()) {
 		a.release(s)
 		a.refusals.Add(1)
 		return 0
@@ -104,7 +125,8 @@ type census struct {
 }
 
 func (c *census) add(s *share) {
-	if calls := s.calls.Load(); s.stalled.Load() {
+	down := s.judge()
+	if calls := s.calls.Load(); down {
 		c.stalled += calls
 	} else {
 		c.served, c.mostServed = c.served+calls, max(c.mostServed, calls)

@@ -4,8 +4,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 func TestOnlyAQueueThatStandsWhileItIsServedIsCutShort(t *testing.T) {
@@ -72,7 +70,7 @@ func TestCallsThatArriveTogetherDoNotExceedTheBound(t *testing.T) {
 }
 
 // A distant group answers in clumps, and counts as stalled between them.
-func TestOpenBugTheQueueOfAGroupThatAnswersInClumpsIsNotCutShort(t *testing.T) {
+func TestTheQueueOfAGroupThatAnswersInClumpsIsCutShort(t *testing.T) {
 	a, s := &admission{maxCalls: 8000}, new(share)
 	a.bound.Store(a.maxCalls)
 	for round := range int(2 * longestBacklog / watchEvery) {
@@ -87,5 +85,17 @@ func TestOpenBugTheQueueOfAGroupThatAnswersInClumpsIsNotCutShort(t *testing.T) {
 		c.add(s)
 		a.review(time.Hour+time.Duration(round)*watchEvery, c)
 	}
-	openbug.Shows(t, s.calls.Load() > a.lowerBound(), "%d calls are in progress, and the lower bound is %d", s.calls.Load(), a.lowerBound())
+	if s.calls.Load() > a.lowerBound() {
+		t.Errorf("%d calls are in progress, and the lower bound is %d", s.calls.Load(), a.lowerBound())
+	}
+	s.stalled.Store(true)
+	for range longestAllowance/watchEvery + 1 {
+		s.judge()
+	}
+	for range a.maxCalls {
+		a.admit(s)
+	}
+	if s.calls.Load() != a.maxCalls/2 {
+		t.Errorf("in an outage %d calls may wait", s.calls.Load())
+	}
 }

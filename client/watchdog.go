@@ -79,8 +79,10 @@ func (c *Client) watchRound() bool {
 			}
 			census.add(&g.share)
 			census.shed = census.shed || g.shedsLately(clock())
-		} else if g.share.stalled.Load() {
-			g.share.stalled.Store(false)
+		} else if s := &g.share; s.stalled.Load() || s.remembered > 0 { // it has no queue, so its next stall is a new matter
+			s.stalled.Store(false)
+			s.down.Store(false)
+			s.stalledFor, s.remembered = 0, 0
 		}
 	}
 	c.hadCalls = c.admission.calls.Load() > 0

@@ -7,7 +7,7 @@ import (
 )
 
 // marked matches the keys, aliases and owners of the recorder and the benchmark, and the subscribers of other tests.
-var marked = regexp.MustCompile(`drill:[A-Z2-7]{8}:|bench:(\{|\d+:|ip:|teid:|guti:)|owner-[A-Z2-7]{26}|imsi-\d`)
+var marked = regexp.MustCompile(`drill:[A-Z2-7]{8}:|bench:(\{|\d+:|ip:|teid:|guti:)|owner-[0-9a-z]{1,5}\b|imsi-\d`)
 
 // Leak returns an error if a log names a session of one of the loads. No log may: see SECURITY.md.
 func Leak(log string) error {

@@ -88,7 +88,7 @@ type givenUp struct {
 func (c *conn) noteGivenUp(unstarted []fingerprint) {
 	g := &c.server.givenUp
 	prints, answered := c.jobs.pipelinePrints()
-	if d := &c.departure; d.wasBusy.Load() || d.survey.unstarted.bits != nil {
+	if d := &c.departure; d.wasBusy.Load() || !c.jobs.isEmpty() || d.survey.unstarted.bits != nil {
 		prints = append(prints, answered...)
 	}
 	if !c.broken() { // or they will never start
