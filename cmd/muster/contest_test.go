@@ -380,3 +380,12 @@ func TestARepairMarksTheSchemaOfANudsfRecordThatLosesItsUniqueValue(t *testing.T
 		t.Errorf("[alias] the schema has the tags %v, with error %v, after:\n%s", marked.Tags, err, out)
 	}
 }
+
+func TestAServiceThatResumesARepairLogsNoSession(t *testing.T) {
+	f := newContestedFleet(t, 2, 1)
+	pod := startDaemon(t, f.Fleet, "page", "--dir", f.Config.Dir, "--resume-repairs", "--port", fmt.Sprint(rigtest.Ports(t, 1)))
+	out := pod.await("lost alias")
+	if strings.Contains(out, f.ended) || strings.Contains(out, f.live) || strings.Contains(out, "}address") {
+		t.Errorf("its log is:\n%s", out)
+	}
+}

@@ -12,10 +12,30 @@ The tester's consumer now misses none, and the `GET` takes 0.9 s, which is the t
 **Cost.** A survey no longer stops at the first write that goes everywhere.
 
 **A consumer that wrote before it acknowledged** still closed the circle: it missed 7,355 of 24,000 handovers, and a `GET` took 20 s.
-Once the owner is shut out of every group it can gain no session, so the rest of the take-over cannot touch a key that it does not own. A command now reads its keys' owners, and passes if none is that one. It also passes a repeat of the same fence, if the proxy has one database.
-The consumer then misses none, and the `GET` takes under 0.1 s. That costs one more read for each key, and only while such a fence is in the way.
-To let every command pass was not chosen: a program that hung up and came back would have found its sessions with their old owner.
+The second fix let a command pass once the owner was shut out, if a read showed that it owned none of the command's keys ([the patch that removed it](../patches/passing-a-take-over-by-owner.diff)).
+The circle still closed if the consumer read a session of the old owner's, used an alias, or if a second fence or a subscription had been hung up on. Each case needed another exception.
 
-**What is left.** The circle closes if another write that goes everywhere has been hung up on too, or if the consumer reserves or looks up an alias. The proxy cannot tell which keys those reach.
+## One rule
 
-**Tests.** `proxy.TestACommandPassesAHungUpTakeOverThatCannotTouchItsKeys` and those after it. `proxy.TestAConsumerDoesNotWaitForATakeOverWhoseProgramHasHungUp` fails without the fix. `proxy.TestAConsumerWaitsForASubscriptionBehindAnotherWriteThatGoesEverywhere` has the wait that remains.
+**Three promises conflict.** A hung-up fence comes before later commands, a working consumer misses nothing, and a group's events are bounded.
+Let the handovers' events exceed the bound, and let the consumer list the old owner's sessions before each acknowledgement. The listing needs the last handover, which needs room, which needs the acknowledgement. The proxy cannot tell that consumer's commands from others.
+Events that are lost cannot be brought back. The fence was never answered, and so no program knows that it has ended. So the order gives way.
+
+**Fix.** A second after a departed fence has shut its owner out and had to pause for its consumers, the writes that go everywhere hold up only each other, until it ends (`paced.go`).
+No confirmed write can be replaced by that. Those writes change no value, and no session that has left the owner, and an unfence still waits.
+On real processes, with two fences and a subscription hung up on, a consumer read the old owner's sessions and reserved aliases. It had missed 12,893 of 24,000 events, with a stall of 20 s. It now misses none, and its longest wait is 1.5 s.
+
+| option | |
+|---|---|
+| Refuse the waiting commands | A consumer that repeats them still misses events, and other programs' writes fail |
+| Hand over a command's own keys first | A listing has no keys, and a second fence makes the heir uncertain |
+| Let the fence go on in the background | Its later steps would undo a confirmed unfence |
+| Stop pacing after a hang-up | It costs every consumer events, and not only one that uses this proxy |
+
+**Cost.** During such a pause a command may find a session with its old owner, or pass a second fence that has not begun. A command on other keys waits for up to 1.5 s beyond the first pause, where the second fix let it pass at once.
+
+**What is left** awaits a second reader. The circle closes if the consumer must follow a write that itself must follow the fence: one that was pipelined behind it, or its own fence or subscription.
+Take `OWNER.FENCE` and `SET a 0` on one connection, and then the consumer's `SET a 1`. If that goes first, a confirmed write is replaced. If `SET a 0` passes the fence, one connection's order is broken, for a program that may still read its replies.
+An error for `SET a 1` only makes the consumer wait or repeat. So it waits, and the loss is counted.
+
+**Tests.** `proxy.TestNoCommandWaitsForTheConsumersOfAHungUpTakeOver` and the others in its file, and `proxy.TestAConsumerDoesNotWaitForATakeOverWhoseProgramHasHungUp`.

@@ -20,7 +20,36 @@ These are the proxy's µs of CPU for one command of `redis-benchmark -d 256`, wi
 | `GET`, from 500 connections | 28.7; 28.1; 27.5 | 28.8; 32.1; 28.1 |
 | `SET`, in 50 pipelines of 200 | 28.7; 24.4; 19.8 | 27.8; 26.6; 18.4 |
 
-**What is left,** from reading. The end stays hidden while the rest of the input is crossing a network or is held back by the sender's pacing, while half of `--max-buffers-mib` is in use, and while the pipeline's own `AUTH` has not been handled.
-If a second connection that was already open also hangs up before the first is drained, the second goes first. Neither has been answered then.
+## Asking the program's own socket
 
-**Test.** `proxy.TestAHangUpBehindALongPipelineIsNotOvertaken` failed 20 of 20 times without the fix, and passed 3,700 times with it. The tester's script is right in all 80 rounds, with pipelines of 300 KB to 3 MB.
+Draining could not work while half of `--max-buffers-mib` was in use, or before the pipeline's own `AUTH` was handled.
+**A wrong guess** was that less than 4 KiB hides nothing. A hundred writes of 9 bytes fill the sender's congestion window while the acknowledgement is delayed. That overtook on loopback in 135 of 200 rounds.
+
+**Fix.** The kernel has the program's socket too, and `sock_diag` tells any process its state. For each connection whose input is flowing, the proxy asks that before it asks who has hung up, until the sender has nothing held back and room for more.
+A socket that has closed joins the queue at once, though its end has yet to arrive. Only a program that is out of sight is still drained.
+Every read now excludes the look for unread input, since a small one can empty the socket before it has acknowledged. Without that, 17 of 1,000 runs failed, and with it none.
+
+| option | |
+|---|---|
+| Wait for every connection that cannot be drained | A loader that is still there would stop the whole proxy |
+| Close such a connection | It drops commands that were received, whenever buffers are half full |
+| Ask at every arrival | It took about 4 µs more for a lone command. Now the proxy first counts the packets since the last answer |
+
+**Cost.** These are the proxy's µs of CPU for one command, measured as above.
+
+| load | before | after |
+|---|---|---|
+| `SET`, from 500 connections | 19.8; 22.5; 19.6 | 24.8; 24.3; 21.8 |
+| `GET`, from 500 connections | 18.8; 21.3; 18.8 | 23.0; 22.1; 21.5 |
+| `SET`, in 50 pipelines of 200 | 24.0; 20.1; 20.3 | 22.8; 26.8; 25.6 |
+| `GET`, from 4 connections | 58; 56; 41 | 74; 55; 59 |
+
+## What is left, and why no fix exists
+
+It takes a program in another network namespace, or a kernel that does not answer: one before Linux 5.4, or without `tcp_diag`. Only the first is covered by this proof, which awaits a second reader.
+
+In one run a program sends `SET k old` on connection A, closes it, and sends `SET k new` on B. The network delays A's packets until B has its `OK`.
+In the other, a program sends `SET k new` on B, gets `OK`, and then sends `SET k old` on A and closes it. The proxy receives the same bytes at the same times. TCP's timestamps are optional, and a retransmission has a new one.
+The key must end as `new` in the first run, and `old` in the second, where an error would drop a write that nobody sees fail. To hold B's reply back would mean to wait for every idle connection, for ever. A full buffer is only one cause of such a delay.
+
+**Tests.** `proxy.TestAHangUpBehindALongPipelineIsNotOvertaken` has each way to hide, and passed 1,000 times. `proxy.TestOpenBugAHangUpThatIsOutOfSightIsOvertaken` shows what is left. The tester's script is right in all 80 rounds, with pipelines of 300 KB to 3 MB.

@@ -18,10 +18,29 @@ It gets that at once, so that the library does not time out and send a third. A 
 
 **Cost.** An honest write that is just like one that was given up gets the error in its place, once. A call that meets an outage now fails where it succeeded twice.
 
-**What remains.** These still count twice.
+**Whole pipelines.** A library resends the commands that had been answered too, and those that had not begun. So while any part of a pipeline is unanswered, all its writes are now remembered, up to 65,536. More honest writes can therefore be refused.
 
-- The commands of a resent pipeline that had already been answered, or had not begun, and a write whose reply was sent just as its program gave up.
-- A resend to another proxy, or straight to a voter. A new leader never sees the old connection end.
-- A resend whose error an honest write just like it has taken, if that write is then repeated.
+## What remains, and why no fix exists
 
-**Tests.** `proxy.TestAResendIsRefusedOnceForEachWriteThatWasGivenUp`, `proxy.TestAResendAfterTheProxyHasClosedAConnectionIsRefused` and `proxy.TestAWriteThatCannotBeAResendIsApplied`.
+This proof awaits a second reader. These still count twice:
+
+1. a resend straight to a voter, or to another proxy;
+2. a write whose reply was on its way when its library gave up;
+3. a resend that comes after five seconds, or whose error an honest write just like it has taken;
+4. writes beyond the 65,536, or in a pipeline that there was no room to read ahead.
+
+Suppose a server that never applies one call twice. It has only the bytes that it receives, and their times.
+
+*It must refuse an honest write.* In run R, a library sends `INCR n`, the server applies it and replies, and the library's timeout has just passed. It discards the reply, closes, and sends `INCR n` on a new connection.
+In run H, a program gets its reply, closes, and makes a second call on a new connection, as `redis-cli incr n` does if it is run twice. The library's timeout is its own setting, and a pause of its process can use that up, so the times can be equal.
+The server must not apply the second in R. So it does not in H, and since an `OK` would be false there, it must give an error.
+
+*It must refuse them all, for ever.* Add any number of honest calls of `INCR n` from other programs before the resend, and delay that as long as you like. Each of those calls is the resend in some run that looks the same, so each must be refused.
+
+So once a connection has ended with a write as its last command, that write could never be applied again. If a leader dies, that is true of every connection's last write. That is no store of counters.
+Every rule that forgets, or refuses only once, leaves a run that counts twice. Cases 1 to 4 are such runs, and only an ID in the write tells R from H.
+
+**A narrower window at voters is possible, and was not built.** A new leader could refuse once each write that is just like one in the last entries. It cannot know which of those were answered, so it would fail honest calls after every failover, and with several callers of one counter, case 3 would be common.
+It would also have every voter keep a fingerprint of each such write.
+
+**Tests.** `proxy.TestAResendIsRefusedOnceForEachWriteThatWasGivenUp`, and the others in its file.

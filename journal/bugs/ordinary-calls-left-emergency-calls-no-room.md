@@ -11,6 +11,7 @@ A reserve taken from the ordinary calls' half would have refused calls that rele
 
 **Cost.** A group that is down, with many emergency calls, leaves the others a third of `MaxCalls`, where it left half.
 
-**Still open.** The ordinary calls of such a group are not held to the lower bound. `client.TestOpenBugTheQueueOfAGroupThatAnswersInClumpsIsNotCutShort` shows it.
+**Its ordinary calls were not held to the lower bound either,** and so waited for over a second. Now a stall spares a group that bound at once only if it has had no other for a second. Otherwise it must last for 400 ms.
+So a group that fails within a second of a stall, while the client is overloaded, has more of its calls refused for that long. `client.TestTheQueueOfAGroupThatAnswersInClumpsIsCutShort` has both cases. It was not measured between real zones.
 
 **Test.** `client.TestOrdinaryCallsThatFillTheBoundLeaveRoomForEmergencyCalls`.

@@ -6,6 +6,6 @@
 
 **Cause.** A voter's `NOPERM` quotes the key.
 
-**Fix.** The gateway logs nothing after that word, for requests and for feeds.
+**Fix.** The gateway logs nothing after that word, for requests and for feeds. [One rule for all services](errors-brought-keys-into-logs.md) has since replaced that.
 
 **Test.** `udsf.TestARefusedKeyIsNotLogged`.

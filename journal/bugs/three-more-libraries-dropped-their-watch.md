@@ -26,4 +26,14 @@ So a nameless connection in RESP2 gets `CLUSTERDOWN` in place of `MOVED` for as 
 **What remains.** phpredis can also reload its whole map after another group's redirect. If two groups fail over during one watch, and the program asks the other first, its transaction still goes to a new connection.
 Only refusing every nameless `WATCH` would stop that, which [was tried and undone](ioredis-drops-its-watch.md).
 
+**Nothing tells it from a sound client.** This proof awaits a second reader. A stand-in server recorded three programs that watch and read a key: `RedisCluster` of phpredis 5.3.7, its client of one server, and redis-py 4.3.4.
+Each sent `WATCH k` and `GET k` as its connection's first commands, byte for byte the same. The last two keep to that connection. The first also sends `CLUSTER SLOTS`, but on another connection, perhaps to another voter, as any cluster client on its machine does.
+The fleet takes part in the bad run at three points, and at each a sound run looks the same:
+
+| it could refuse | but the same bytes come from | so it would have to |
+|---|---|---|
+| the `WATCH` | those two clients, `redis-cli`, and a phpredis that keeps to one hash slot, as the manual says | take `WATCH` from every client that cannot give a name |
+| the other group's redirect | a phpredis that watches nothing. That group has not seen the watch | leave every nameless client with a deposed leader |
+| the `MULTI` at the new leader | a second worker that never watched, while the first has given up | refuse nameless transactions on that hash slot for ever, since the first may come at any time |
+
 **Tests.** `stock.TestNoLibraryLosesAnUpdateUnderItsWatch`, `stock.TestALibraryFollowsAWatchedKeyToAnotherGroup`, `frontend.TestLettuceAndRedisPyWithClusterTransactionsAreRefusedAWatch` and `frontend.TestAClientThatMayBePhpredisIsNotRedirectedAwayFromItsWatch`.

@@ -32,8 +32,13 @@ func Text(text string) string {
 	}
 }
 
-// Logger applies Text to every attribute, of whatever type, that prints with a quote.
-func Logger(log *slog.Logger) *slog.Logger { return slog.New(handler{log.Handler()}) }
+// Logger applies Text to every attribute, of whatever type, that prints with a quote. Given nil, it discards all.
+func Logger(log *slog.Logger) *slog.Logger {
+	if log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(handler{log.Handler()})
+}
 
 type handler struct{ slog.Handler }
 
