@@ -149,6 +149,9 @@ func (c *conn) fetch(read func(context.Context, [][]byte) ([]byte, error), words
 	} else if err != nil {
 		return nil, c.unlessAbandoned(client.ErrUnavailable)
 	}
+	if c.priority != 0 {
+		ctx = client.WithPriority(ctx, c.priority)
+	}
 	cost := int64(pageCost)
 	if is(words[0], "SESSION.FIND") || is(words[0], "SESSION.LIST") || is(words[0], "SESSION.DESCRIBE") {
 		cost += session.MaxRecord

@@ -199,3 +199,13 @@ func TestALookupFindsAPlainTagThatAnOlderVoterLeavesOut(t *testing.T) {
 		p.expect("*2 $6 lookup $5 plain")
 	})
 }
+
+func TestAListingHasItsConnectionsPriority(t *testing.T) {
+	play(t, Config{Priority: client.PriorityNew}, func(s *stage) {
+		s.connect().send("SESSION.DESCRIBE a")
+		s.expectCalls("SESSION.DESCRIBE a")
+		if got := fmt.Sprint(s.calls[0].ctx); !strings.Contains(got, ", new)") {
+			s.Errorf("it has the context %s", got)
+		}
+	})
+}

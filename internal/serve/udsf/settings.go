@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"sync/atomic"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/outbox"
@@ -114,6 +115,9 @@ func (s *storage) editSettings(ctx context.Context, edit func(*settings)) error 
 // At first, and once a feed has opened, it writes even those that are right. A client learns only of
 // the loss of its own writes, and this one must learn that a group has gone back to before a feed.
 func (s *storage) copySettings(ctx context.Context) error {
+	if current, err := s.copiesAreCurrent(ctx); current || err != nil {
+		return err
+	}
 	found, err := s.shared.Find(ctx, client.Filter{Prefix: s.prefix + copiesPath}, 0)
 	if err != nil {
 		return err
@@ -129,8 +133,7 @@ func (s *storage) copySettings(ctx context.Context) error {
 	for _, c := range found {
 		copies[c.Key] = c
 	}
-	lasting := settings{Lookups: stored.Value.Lookups, Lanes: stored.Value.Lanes, Feed: stored.Value.Feed}
-	stage := feedStage{stored.Value.Feed, stored.Value.State != closed}
+	lasting, stage := stored.Value.lasting()
 	err = cmp.Or(forEach(slices.Collect(maps.Keys(copies)), func(key string) (err error) {
 		if c := copies[key]; c.Version == 0 {
 			_, _, err = s.shared.Put(ctx, key, lasting, client.IfAbsent())
@@ -145,6 +148,31 @@ func (s *storage) copySettings(ctx context.Context) error {
 		s.copiedAt.Store(stage)
 	}
 	return err
+}
+
+// lasting returns what a copy holds, and the stage at which a gateway writes all copies.
+func (v settings) lasting() (settings, feedStage) {
+	return settings{Lookups: v.Lookups, Lanes: v.Lanes, Feed: v.Feed}, feedStage{v.Feed, v.State != closed}
+}
+
+// copiesAreCurrent reads one copy in each group, and so saves the search for all, which looks at every session of the fleet.
+// A group may have more copies after a resize, but those were written at this stage too, and go back only with it.
+func (s *storage) copiesAreCurrent(ctx context.Context) (bool, error) {
+	stored, err := s.settings(ctx)
+	lasting, stage := stored.Value.lasting()
+	if err != nil || s.copiedAt.Load() != stage {
+		return false, err
+	}
+	var differs atomic.Bool
+	err = cmp.Or(forEach(s.inEachGroup(copiesPath), func(key string) error {
+		c, err := s.shared.Get(ctx, key)
+		if errors.Is(err, client.ErrNotFound) || err == nil && !reflect.DeepEqual(c.Value, lasting) {
+			differs.Store(true)
+			return nil
+		}
+		return err
+	})...)
+	return err == nil && !differs.Load(), err
 }
 
 type feedStage struct {
