@@ -38,4 +38,9 @@ On real processes, with two fences and a subscription hung up on, a consumer rea
 Take `OWNER.FENCE` and `SET a 0` on one connection, and then the consumer's `SET a 1`. If that goes first, a confirmed write is replaced. If `SET a 0` passes the fence, one connection's order is broken, for a program that may still read its replies.
 An error for `SET a 1` only makes the consumer wait or repeat. So it waits, and the loss is counted.
 
+## A group that is down
+
+That is no circle, and loses nothing, but it holds up the whole proxy for `--timeout`, and is still open. To step aside for it would let a fenced owner's writes pass in the very group that has yet to hear of the fence.
+A command could soundly pass in each group where the write has ended. That was not built: a library's repeat then waits behind the first, has ended nowhere, and stalls the proxy again.
+
 **Tests.** `proxy.TestNoCommandWaitsForTheConsumersOfAHungUpTakeOver` and the others in its file, and `proxy.TestAConsumerDoesNotWaitForATakeOverWhoseProgramHasHungUp`.

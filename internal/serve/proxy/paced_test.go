@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // hangUpInAFence leaves a take-over in progress. It returns what reports a step of that, and waits until all have noticed.
@@ -103,5 +104,20 @@ func TestOpenBugAConsumerWaitsForAWriteThatWasPipelinedBehindItsTakeOver(t *test
 		s.answer("once SET a 0", "+OK")
 		s.answer("GET a", "$1 0")
 		openbug.Shows(s, waits, "the read waited for the handovers, which go at their consumers' pace")
+	})
+}
+
+func TestOpenBugAHungUpFenceThatWaitsForOneGroupHoldsUpTheOthers(t *testing.T) {
+	playAlone(t, func(s *stage) {
+		s.late[keyspace.HashSlot([]byte("down"))].Store(true)
+		s.hangUpInAFence()
+		s.connect().send("GET a")
+		time.Sleep(DefaultTimeout / 2)
+		s.mu.Lock()
+		waits := len(s.calls) == 1
+		s.mu.Unlock()
+		s.answer("OWNER.FENCE", "+OK")
+		s.answer("GET a", "$1 0")
+		openbug.Shows(s, waits, "a read in a group that answers waited for one that is down")
 	})
 }
