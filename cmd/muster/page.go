@@ -26,7 +26,7 @@ const (
 
 type pageCmd struct {
 	fleetFlag
-	Port  int           `default:"6999" placeholder:"P" help:"The port, on loopback: the page has no password (default: ${default})."`
+	Port  int           `default:"6999" placeholder:"P" help:"The port, on loopback: only this user and root can open it (default: ${default})."`
 	Every time.Duration `nonzero:"" placeholder:"DURATION" help:"The time between polls of the fleet (default: 2s, or 1s for every 400 voters if that is longer)."`
 	// ResumeRepairs spares an operator a second command after a recovery. It is off because the page only reads. The
 	// manifests turn it on in the operator's pod, which has no `muster up`. See journal/bugs/a-repair-of-aliases-needs-every-group.md.
@@ -50,7 +50,7 @@ func (c *pageCmd) Run(ctx context.Context) error {
 		go aliasRepair(f, time.Minute).KeepResuming(ctx, true, func(err error) { slog.Warn("the aliases have not been repaired", "error", err) })
 	}
 	var p page.Page
-	defer serveBeside(listener, web.Config{Handler: p.Handler(), Log: slog.Default()})()
+	defer serveBeside(listener, web.Config{Handler: p.Handler(), Log: slog.Default(), Owners: ownersOf(f)})()
 	fmt.Printf("The page of %s is at http://%s/ until Ctrl-C.\n", f.Name, listener.Addr())
 	every := cmp.Or(c.Every, max(shortestPause, time.Duration(f.Groups*fleet.Slots)*time.Second/statusesPerSecond))
 	return health.Watch(ctx, admin.NewClient(f), every, nil, func(report *health.Report, load *health.Sample) error {

@@ -65,6 +65,9 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 	if err := c.checkAccess(options); err != nil {
 		return err
 	}
+	if !c.choosesAccess() {
+		config.Owners = c.owners()
+	}
 	options.Logger = config.Log
 	upstream, err := dialFleet(ctx, options)
 	if err != nil {
@@ -112,7 +115,7 @@ func (c *proxyCmd) config() (config proxy.Config, err error) {
 	case c.MaxBuffersMiB < leastBuffersMiB || c.MaxBuffersMiB > 1<<20:
 		return config, fmt.Errorf("--max-buffers-mib must be from %d to %d", leastBuffersMiB, 1<<20)
 	}
-	config = proxy.Config{Timeout: c.Timeout, MaxClients: c.MaxClients, MaxBuffers: c.MaxBuffersMiB << 20, Priority: c.Priority, Unordered: c.Unordered}
+	config = proxy.Config{User: c.User, Timeout: c.Timeout, MaxClients: c.MaxClients, MaxBuffers: c.MaxBuffersMiB << 20, Priority: c.Priority, Unordered: c.Unordered}
 	config.Log = newLogger(c.LogFormat, slog.LevelInfo)
 	config.Databases, err = proxy.ParseDatabases(c.DB)
 	if err != nil {
@@ -124,9 +127,14 @@ func (c *proxyCmd) config() (config proxy.Config, err error) {
 	return config, err
 }
 
+// choosesAccess reports whether the flags say who may connect.
+func (c *proxyCmd) choosesAccess() bool {
+	return c.PasswordFile != "" || c.NoPassword || strings.HasPrefix(c.Listen, "unix:")
+}
+
 // checkAccess refuses to lend the proxy's rights to more people than the fleet would give them to.
 func (c *proxyCmd) checkAccess(upstream client.Options) error {
-	if c.PasswordFile != "" || c.NoPassword || strings.HasPrefix(c.Listen, "unix:") {
+	if c.choosesAccess() {
 		return nil
 	}
 	host, _, err := net.SplitHostPort(c.Listen)

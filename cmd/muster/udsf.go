@@ -36,7 +36,7 @@ type udsfCmd struct {
 	ClientCA  string `name:"client-ca" placeholder:"FILE" help:"Make callers show a certificate from this authority."`
 	ServerCA  string `name:"server-ca" placeholder:"FILE" help:"The authority of callbacks and the NRF (default: the system's)."`
 	TokenKey  string `placeholder:"FILE" help:"Make callers give an OAuth2 token, signed by one of these PEM public keys or certificates."`
-	TokenFrom string `name:"token-issuer" placeholder:"UUID" help:"Accept only the tokens of this NRF instance."`
+	TokenFrom string `name:"token-issuer" placeholder:"UUID" help:"Accept only the tokens of this NRF instance. --token-key needs it."`
 	// NoAudience serves an NRF that leaves that claim out. It is off because a token that was meant for another
 	// UDSF then opens this one. See journal/bugs/a-gateways-defaults-admit-too-much.md.
 	NoAudience bool `help:"Also accept tokens that name no audience."`
@@ -48,7 +48,7 @@ type udsfCmd struct {
 	NoTLS bool `name:"no-tls" xor:"tls" help:"Serve without TLS, though not on loopback."`
 	// NoAuth serves callers that have neither a token nor a certificate. It is off because whoever connects can then read
 	// and write every record. Turn it on only if nothing else can reach the address. See journal/udsf.md.
-	NoAuth bool `help:"Serve anyone who can connect, though not on loopback."`
+	NoAuth bool `help:"Serve anyone who can connect: other machines, or on loopback other users."`
 
 	CallbackNetwork []netip.Prefix `placeholder:"CIDR" help:"Where callbacks may go (default: loopback for a gateway that is open on loopback, and otherwise nowhere)."`
 	NRF             string         `name:"nrf" placeholder:"URI" help:"Register with the NRF at this API root."`
@@ -131,6 +131,8 @@ func (c *udsfCmd) checkFlags() error {
 		return errors.New("--client-ca needs --tls-cert and --tls-key")
 	case (c.TokenFrom != "" || c.NoAudience) && c.TokenKey == "":
 		return errors.New("--token-issuer and --no-audience need --token-key")
+	case c.TokenKey != "" && c.TokenFrom == "":
+		return errors.New("any NRF with that key could admit callers: give --token-issuer the instance ID of yours")
 	case len(c.Storage) > 1 && c.authenticates() && !c.ShareStorages:
 		return errors.New("every caller with a credential would reach every storage: " +
 			"give each storage a gateway with its own --client-ca or --token-key, or else give --share-storages")
@@ -164,6 +166,9 @@ func (c *udsfCmd) config(host string) (config udsf.Config, err error) {
 	}
 	if c.CallbackNetwork == nil && fleet.IsLoopback(host) && !c.authenticates() { // its callers can reach all that themselves
 		config.Callbacks = sbi.Networks{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}
+	}
+	if !c.authenticates() && !c.NoAuth {
+		config.Owners = c.owners()
 	}
 	if c.TokenKey != "" {
 		audiences := []string{"UDSF", config.Instance}

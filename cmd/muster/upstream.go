@@ -20,6 +20,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/serve/loopback"
 	"example.com/muster/internal/serve/server"
 	"example.com/muster/internal/serve/web"
 	"example.com/muster/internal/store/textfile"
@@ -57,6 +58,23 @@ func (c *upstreamFlags) clientOptions(maxCalls int) (o client.Options, err error
 		err = c.fromFolder(&o)
 	}
 	return o, err
+}
+
+// owners returns who may use a port on loopback that has no password.
+func (c *upstreamFlags) owners() loopback.Owners {
+	if len(c.Addr) == 0 {
+		if f, err := c.load(); err == nil {
+			return ownersOf(f)
+		}
+	}
+	return loopback.OwnersOf("")
+}
+
+func ownersOf(f *fleet.Config) loopback.Owners {
+	if f.AdmitsAnyone() {
+		return nil
+	}
+	return loopback.OwnersOf(f.Dir)
 }
 
 // dialFleet fails if no voter answers, except in a unit of systemd that has yet to say that it is ready.

@@ -262,7 +262,11 @@ func tellRollout(ctx context.Context, f *fleet.Config, digest string) (everywher
 	tell("Still with other users", rollout.Stale)
 	tell("Not answering", rollout.Silent)
 	if !f.NeedsPassword(fleet.HostOf(f.Addr(0, 0))) {
-		fmt.Println("This fleet needs no password, so a client that sends none may do everything: see client_password in fleet.toml.")
+		who := "a client of the fleet's own user, or of root,"
+		if f.AdmitsAnyone() {
+			who = "a client"
+		}
+		fmt.Printf("This fleet needs no password, so %s that sends none may do everything: see client_password in fleet.toml.\n", who)
 	}
 	return behind == 0
 }

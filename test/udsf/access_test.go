@@ -33,6 +33,8 @@ func TestOffLoopbackItIsClosedByDefault(t *testing.T) {
 	}
 }
 
+const issuer = "5f1c6a52-3f0e-4d0b-9c53-7f6f1a2b3c4d"
+
 // credentials returns a gateway's flags for TLS, callers' certificates and tokens, and what a caller then needs.
 func credentials(t testing.TB) (flags []string, config *tls.Config, bearer func(scope string) []string) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -47,9 +49,9 @@ func credentials(t testing.TB) (flags []string, config *tls.Config, bearer func(
 	pair, err := tls.X509KeyPair(text, text)
 	must(t, err, os.WriteFile(file, text, 0o600))
 
-	flags = []string{"--tls-cert", file, "--tls-key", file, "--client-ca", file, "--token-key", file}
+	flags = []string{"--tls-cert", file, "--tls-key", file, "--client-ca", file, "--token-key", file, "--token-issuer", issuer}
 	bearer = func(scope string) []string {
-		token, err := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"scope": scope, "sub": "smf-1", "aud": "UDSF", "exp": template.NotAfter.Unix()}).SignedString(key)
+		token, err := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{"scope": scope, "iss": issuer, "sub": "smf-1", "aud": "UDSF", "exp": template.NotAfter.Unix()}).SignedString(key)
 		must(t, err)
 		return []string{"Authorization", "Bearer " + token}
 	}
@@ -100,11 +102,18 @@ func TestGetPreviousNeedsTheScopeToRead(t *testing.T) {
 
 func TestCallersShareStoragesOnlyIfThatIsAskedFor(t *testing.T) {
 	t.Parallel()
-	flags := []string{"--storage", "core/amf,core/smf", "--token-key", "missing.pem"}
+	flags := []string{"--storage", "core/amf,core/smf", "--token-key", "missing.pem", "--token-issuer", issuer}
 	out, _ := calmFleet().Run("udsf", flags...)
 	says(t, out, "or else give --share-storages")
 	out, _ = calmFleet().Run("udsf", append(flags, "--share-storages")...)
 	says(t, out, "missing.pem")
+}
+
+func TestATokensIssuerIsAlwaysChecked(t *testing.T) {
+	flags, _, bearer := credentials(t)
+	out, _ := calmFleet().Run("udsf", "--storage", "a/b", "--token-key", "missing.pem")
+	says(t, out, "give --token-issuer")
+	calm(t, "--token-key", flags[1], "--token-issuer", "another").must(401, "GET records/1", nothing, bearer("nudsf-dr")...)
 }
 
 func TestOverloadShedsByPriority(t *testing.T) {

@@ -39,7 +39,7 @@ func TestAWithdrawnTokenKeyOpensNothing(t *testing.T) {
 	first, _, withdrawn := credentials(t)
 	second, _, renewed := credentials(t)
 	keys, replace := trustFile(t, first, second)
-	g, known := calm(t, "--token-key", keys), withdrawn("nudsf-dr")
+	g, known := calm(t, "--token-key", keys, "--token-issuer", issuer), withdrawn("nudsf-dr")
 	g.must(404, "GET records/1", nothing, known...)
 	replace()
 	g.awaitStatus("the new key works", 404, renewed("nudsf-dr")...)

@@ -154,7 +154,10 @@ func (s Settings) diskGiB(stores int64) int64 { return (stores*s.MaxStoreMiB+102
 // voter that is known by, or listens on, these hosts.
 func (s Settings) NeedsTLS(hosts ...string) bool { return needed(s.ClientTLS, hosts) }
 
-// NeedsPassword is like NeedsTLS, for the password.
+// AdmitsAnyone reports whether passwords are turned off by name.
+func (s Settings) AdmitsAnyone() bool { return s.ClientPassword == "off" }
+
+// NeedsPassword is like NeedsTLS, for the password of the fleet's own user, or root. Others need one unless AdmitsAnyone.
 func (s Settings) NeedsPassword(hosts ...string) bool { return needed(s.ClientPassword, hosts) }
 
 func needed(setting string, hosts []string) bool {

@@ -19,7 +19,7 @@ type List struct {
 	Default []Hash `json:"default_sha256"`
 	// Users are the named users, in the order in which they were added.
 	Users []User `json:"users,omitempty"`
-	// EverNamed is set by the first named user, and stays set. See [Table.Authenticate].
+	// EverNamed is set by the first named user, and stays set. Without it, release 7 takes any name for the default user on loopback.
 	EverNamed bool `json:"ever_named,omitempty"`
 	// Retired are the credentials that old snapshots of the hosts accept. They still work, until they are rotated.
 	// The list only grows. No release up to edbca18c takes a bundle that has it, so its restored hosts learn no later credential.

@@ -69,16 +69,10 @@ func (t *Table) Holder(key Hash) *User {
 
 // Authenticate returns the user that a name and a password's hash prove, or nil.
 // open says that the voter needs no password, and so accepts any for the default user.
-//
-// A name that is no user's stands for the default user, as every name did before there
-// were users. But once a fleet has had a named user, such a name needs the default user's
-// password even at an open voter. Otherwise a client would gain every right by being removed.
+// An empty name stands for that user.
 func (t *Table) Authenticate(name string, hash Hash, open bool) *User {
-	u := t.byName[name]
-	if u == nil {
-		u, open = t.byName[Default], open && (name == "" || !t.list.EverNamed)
-	}
-	if u.Accepts(hash) || open && u.Name == Default {
+	u := t.byName[cmp.Or(name, Default)]
+	if u != nil && (u.Accepts(hash) || open && u.Name == Default) {
 		return u
 	}
 	return nil

@@ -78,7 +78,7 @@ func (f *Fleet) request(method, addr, path string, sent []byte) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	request.SetBasicAuth("rig", f.web.password)
+	request.SetBasicAuth("default", f.web.password)
 	response, err := f.web.client.Do(request)
 	if err != nil {
 		return nil, err

@@ -21,6 +21,9 @@ func (u UDSF) check() error {
 	if u.Replicas < 0 || len(u.Storages) == 0 && (u.Replicas > 0 || len(u.Flags) > 0) {
 		return errors.New("gateways need --udsf-storage, and at least one replica")
 	}
+	if u.given("--token-key") && !u.given("--token-issuer") {
+		return errors.New("a gateway with --token-key also needs --token-issuer")
+	}
 	return nil
 }
 

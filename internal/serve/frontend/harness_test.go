@@ -79,12 +79,14 @@ type wire struct {
 	splicedTo               string
 }
 
-func dial(s *Service) *wire {
+func dial(s *Service) *wire { return dialBy(s, s.Accept) }
+
+func dialBy(s *Service, accept func(Wire) *Conn) *wire {
 	if testMode != atHome {
 		addPorters(s)
 	}
 	w := new(wire)
-	w.conn = s.Accept(w)
+	w.conn = accept(w)
 	return w
 }
 

@@ -29,6 +29,8 @@ type login struct {
 	// repairs means that it has sent CLIENT REPAIR. See recoveries.go.
 	repairs bool
 
+	// mustLogIn is false if it may be the default user with no password.
+	mustLogIn bool
 	// mayBeDefault means that it needs no password, but came when the default user had no room. It may yet name another, as a sweeper does.
 	mayBeDefault bool
 
@@ -70,7 +72,7 @@ func (c *Conn) logIn(name []byte, call *resp.Call) {
 	if call.Failure != "" {
 		return
 	}
-	u, password := s.latestUsers().LogIn(string(name), sent, c.tlsState(), !s.cfg.NeedPassword)
+	u, password := s.latestUsers().LogIn(string(name), sent, c.tlsState(), !c.mustLogIn)
 	if u == nil {
 		call.Fail(wrongPassword)
 		c.audit(audit.LoginFailed, s.users.KnownName(string(name)), "password")
@@ -86,10 +88,10 @@ func (c *Conn) logInAtOnce() {
 	key, shown := password.Shown(c.tlsState())
 	if shown {
 		u = s.latestUsers().Holder(key)
-	} else if !s.cfg.NeedPassword && s.hasRoomFor(users.Default) {
+	} else if !c.mustLogIn && s.hasRoomFor(users.Default) {
 		u = s.users.Find(users.Default)
 	} else {
-		c.mayBeDefault = !s.cfg.NeedPassword
+		c.mayBeDefault = !c.mustLogIn
 	}
 	if u != nil {
 		c.logInAs(u, key, c.hangUp)
@@ -181,7 +183,7 @@ func (s *Service) applyUsers() {
 
 func (c *Conn) applyUsers() {
 	s := c.service
-	if !c.authenticated() || c.user.Name == users.Default && !s.cfg.NeedPassword {
+	if !c.authenticated() || c.user.Name == users.Default && !c.mustLogIn {
 		return
 	}
 	u := s.users.Find(c.user.Name)

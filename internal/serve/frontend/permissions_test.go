@@ -213,9 +213,26 @@ func TestLoggingIn(t *testing.T) {
 		f.expect(w, "ACL WHOAMI", `^"smf"$`)
 		f.expect(w, "ACL SETUSER smf allkeys", "^-ERR .*muster user")
 		f.expect(w, "AUTH smf", map[bool]string{true: "^-WRONGPASS", false: "OK"}[needPassword])
-		f.expect(w, "AUTH any-name default", "OK") // as before there were users
+		f.expect(w, "AUTH any-name default", "^-WRONGPASS")
+		f.expect(w, "AUTH default default", "OK")
 		f.expect(w, "ACL WHOAMI", `^"default"$`)
 		f.expect(w, "SCAN 0", `^\[`)
+	}
+}
+
+func TestAStrangerMustLogInWhereOthersNeedNot(t *testing.T) {
+	f := newTenancy(t, false)
+	w := dialBy(f.service, f.service.AcceptStranger)
+	f.expect(w, "SCAN 0", "^-NOAUTH")
+	f.expect(w, "AUTH anything", "^-WRONGPASS")
+	f.expect(w, "AUTH smf smf", "OK")
+	f.expect(w, "AUTH default anything", "^-WRONGPASS")
+	f.expect(w, "CLIENT SPLICE", "^-ERR the leader would take this connection for")
+	f.expect(w, "AUTH default", "OK")
+	f.table = users.NewTable(users.List{Default: []users.Hash{users.HashOf("renewed")}})
+	f.service.RereadUsers()
+	if !w.aborted {
+		t.Error("its connection has outlived the password")
 	}
 }
 

@@ -262,9 +262,14 @@ func (s *Service) init(cfg Config, shared *common, commands map[string]*command)
 }
 
 // Accept starts serving a client.
-func (s *Service) Accept(wire Wire) *Conn {
+func (s *Service) Accept(wire Wire) *Conn { return s.accept(wire, s.cfg.NeedPassword) }
+
+// AcceptStranger is Accept for a client that must log in, whatever Config.NeedPassword says.
+func (s *Service) AcceptStranger(wire Wire) *Conn { return s.accept(wire, true) }
+
+func (s *Service) accept(wire Wire, mustLogIn bool) *Conn {
 	s.lastID++
-	c := &Conn{service: s, wire: wire, line: &line{service: s}}
+	c := &Conn{service: s, wire: wire, line: &line{service: s}, login: login{mustLogIn: mustLogIn}}
 	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
 	s.conns[c], s.all[c] = struct{}{}, struct{}{}
 	s.carried.Add(1)

@@ -35,6 +35,8 @@ func (c *Conn) splice(call *resp.Call) {
 	case !call.Ended():
 	case len(c.bursts) > 0:
 		call.Fail("ERR CLIENT SPLICE must wait for the replies to earlier commands")
+	case c.mustLogIn && !s.cfg.NeedPassword:
+		call.Fail("ERR the leader would take this connection for one of the fleet's own user: connect to it directly")
 	case route.Leader == s.cfg.Slot:
 		call.Fail("ERR this voter is the leader: send it commands without a splice")
 	case s.cfg.Hears == nil || !s.cfg.Hears(route.Leader):

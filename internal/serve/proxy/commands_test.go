@@ -170,6 +170,16 @@ func TestItLooksLikeOneMaster(t *testing.T) {
 	})
 }
 
+func TestAnUnknownNameDoesNotLogIn(t *testing.T) {
+	for _, password := range []string{"secret", ""} {
+		play(t, Config{User: "sip", Password: password}, func(s *stage) {
+			p := s.connect()
+			p.send("AUTH reader secret", "HELLO 2 AUTH reader secret", "AUTH sip secret", "AUTH default secret")
+			p.expect("-WRONGPASS...", "-WRONGPASS...", "+OK", "+OK")
+		})
+	}
+}
+
 func TestNothingReachesTheFleetWithoutTheProxysPassword(t *testing.T) {
 	play(t, Config{Password: "secret"}, func(s *stage) {
 		p, greeter, silent := s.connect(), s.connect(), s.connect()

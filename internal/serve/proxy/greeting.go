@@ -28,7 +28,7 @@ const (
 	maxClientName = 256
 
 	needPassword   = "NOAUTH Authentication required." // Redis's words, which some libraries look for
-	wrongPassword  = "WRONGPASS that is not the proxy's own password"
+	wrongPassword  = "WRONGPASS that is not the proxy's own password, or not its user's name"
 	noSuchDatabase = "ERR DB index is out of range: the proxy has only the databases that --db names"
 	badName        = "ERR a client's name can have 256 bytes, and no spaces, line breaks or special characters"
 )
@@ -38,13 +38,14 @@ func is(word []byte, name string) bool {
 	return len(word) == len(name) && strings.EqualFold(string(word), name)
 }
 
-// logIn takes a password. The proxy has no users, so any name will do.
-func (c *conn) logIn(password []byte) bool {
+// logIn takes a name and a password. The name must be the default, or that of the user whose rights the proxy lends.
+func (c *conn) logIn(name string, password []byte) bool {
+	isKnown := name == "" || name == "default" || name == c.server.cfg.User
 	if c.server.cfg.Password == "" {
-		return true
+		return isKnown
 	}
 	given, wanted := sha256.Sum256(password), sha256.Sum256([]byte(c.server.cfg.Password))
-	right := subtle.ConstantTimeCompare(given[:], wanted[:]) == 1
+	right := subtle.ConstantTimeCompare(given[:], wanted[:]) == 1 && isKnown
 	if !right {
 		c.audit(audit.LoginFailed, "password")
 	}
@@ -124,10 +125,14 @@ func (g *guesses) awaitTurn(ctx context.Context, deadline time.Time, right bool)
 }
 
 func (c *conn) auth(args [][]byte) []byte {
+	var name string
+	if len(args) == 2 {
+		name = string(args[0])
+	}
 	switch {
 	case len(args) > 2:
 		return failure("ERR syntax error")
-	case !c.logIn(args[len(args)-1]):
+	case !c.logIn(name, args[len(args)-1]):
 		return failure(wrongPassword)
 	}
 	return ok
@@ -148,7 +153,7 @@ func (c *conn) hello(args [][]byte) []byte {
 	for len(args) > 0 {
 		switch {
 		case len(args) >= 3 && is(args[0], "AUTH"):
-			if !c.logIn(args[2]) {
+			if !c.logIn(string(args[1]), args[2]) {
 				return failure(wrongPassword)
 			}
 			args = args[3:]

@@ -45,7 +45,7 @@ func newMetrics(s *Server) *metrics {
 	add.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: metricPrefix + "buffered_bytes", Help: "Unread replies and unfinished commands."},
 		func() float64 { return float64(s.buffered.Load()) })
-	for _, why := range [...]reason{tooManyClients, unknownOutcome, outOfMemory, notReading, badProtocol} {
+	for _, why := range [...]reason{tooManyClients, otherUser, unknownOutcome, outOfMemory, notReading, badProtocol} {
 		m.closed.WithLabelValues(why.label)
 	}
 	return m

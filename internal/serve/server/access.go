@@ -81,7 +81,7 @@ type callerKey struct{}
 // judged afresh, so a connection that is kept open outlives no user.
 func (s *server) authenticate(r *http.Request) *http.Request {
 	name, password, _ := r.BasicAuth()
-	c := caller{user: s.credentials.AuthenticateOn(r.TLS, fleet.Login{User: name, Password: password}, !s.needPassword), audit: s.audit}
+	c := caller{user: s.credentials.AuthenticateOn(r.TLS, fleet.Login{User: name, Password: password}, !connOf(r).mustLogIn), audit: s.audit}
 	if c.user == nil && password != "" {
 		c.claimed = s.credentials.Users().KnownName(name)
 	}

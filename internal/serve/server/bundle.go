@@ -33,7 +33,7 @@ func (s *server) withBundleLogin(next http.HandlerFunc) http.HandlerFunc {
 			http.Error(w, "the fleet does not list this key for that", http.StatusForbidden)
 			return
 		}
-		r.Context().Value(connKey{}).(*peekedConn).Trust()
+		connOf(r).Trust()
 		if standing == fleet.AsAuthority {
 			protectFromEviction(w, r)
 		} else if offers {

@@ -53,7 +53,7 @@ func (s *server) newClients() *frontend.Service {
 func (s *server) serveClients(ln net.Listener) {
 	config, admitting := s.credentials.ClientPortTLS(), make(chan struct{}, maxAdmissions)
 	loop.Accept(ln, maxHandshakes, s.log, func(nc *loop.Socket) {
-		conn := net.Conn(nc)
+		conn, isStranger := net.Conn(nc), !s.owners.Made(nc)
 		if s.needTLS {
 			conn = secure(nc, config)
 			if conn == nil {
@@ -64,7 +64,7 @@ func (s *server) serveClients(ln net.Listener) {
 		admitting <- struct{}{}
 		defer func() { <-admitting }()
 		admitted := make(chan struct{})
-		s.loop.Post(func() { s.admit(conn); close(admitted) })
+		s.loop.Post(func() { s.admit(conn, isStranger); close(admitted) })
 		select {
 		case <-admitted:
 		case <-s.loop.Done():
@@ -99,8 +99,13 @@ var _ interface {
 	loop.TLSMeter
 } = (*frontend.Conn)(nil)
 
-func (s *server) admit(conn net.Conn) {
-	s.loop.Adopt(conn, loop.Deferrable, func(c *loop.Conn) loop.Handler { return s.clients.Accept(c) })
+func (s *server) admit(conn net.Conn, isStranger bool) {
+	s.loop.Adopt(conn, loop.Deferrable, func(c *loop.Conn) loop.Handler {
+		if isStranger {
+			return s.clients.AcceptStranger(c)
+		}
+		return s.clients.Accept(c)
+	})
 }
 
 // growFileTable has the kernel make room for so many descriptors now. Otherwise it doubles its table

@@ -58,7 +58,7 @@ func (s *server) serveHTTP(ln net.Listener) {
 	defer port.SetKeepAlivesEnabled(false)
 	go port.Serve(sniffed)
 	config := s.credentials.ServerTLS()
-	loop.Accept(ln, maxHTTPConns, s.log, func(nc *loop.Socket) { sniffed.sniff(nc, config) })
+	loop.Accept(ln, maxHTTPConns, s.log, func(nc *loop.Socket) { sniffed.sniff(nc, config, s.needPassword || !s.owners.Made(nc)) })
 }
 
 type connKey struct{}
@@ -79,9 +79,9 @@ func (s *server) identify(next http.Handler) http.Handler {
 		if user := userOf(r); user == nil || !user.May(users.Observe) {
 			w.Header().Set("Connection", "close")
 		} else {
-			r.Context().Value(connKey{}).(*peekedConn).Trust()
+			connOf(r).Trust()
 			pace, _ := paces.LoadOrStore(user.Name, rate.NewLimiter(requestsPerSecond, requestsPerSecond))
-			if s.needPassword && !awaitTurn(pace.(*rate.Limiter)) {
+			if connOf(r).mustLogIn && !awaitTurn(pace.(*rate.Limiter)) {
 				http.Error(w, "the user "+user.Name+" is sending too many requests; try again", http.StatusServiceUnavailable)
 				return
 			}
@@ -102,7 +102,7 @@ func awaitTurn(pace *rate.Limiter) bool {
 // take seconds. The connection ends with the request.
 func protectFromEviction(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Connection", "close")
-	r.Context().Value(connKey{}).(*peekedConn).release()
+	connOf(r).release()
 }
 
 // A sniffedListener yields connections that have been found to be with or without TLS.
@@ -123,9 +123,9 @@ func (l *sniffedListener) Accept() (net.Conn, error) {
 
 // sniff hands nc to Accept, under TLS if that is what its first byte says, and
 // waits until it is closed or protected.
-func (l *sniffedListener) sniff(nc *loop.Socket, config *tls.Config) {
+func (l *sniffedListener) sniff(nc *loop.Socket, config *tls.Config, mustLogIn bool) {
 	done := make(chan struct{})
-	peeked := &peekedConn{nc, bufio.NewReaderSize(nc, 1), sync.OnceFunc(func() { close(done) })}
+	peeked := &peekedConn{nc, bufio.NewReaderSize(nc, 1), sync.OnceFunc(func() { close(done) }), mustLogIn}
 	nc.LimitUntilTrusted()
 	nc.SetDeadline(time.Now().Add(httpReadTimeout))
 	first, err := peeked.reader.Peek(1)
@@ -151,7 +151,11 @@ type peekedConn struct {
 	*loop.Socket
 	reader  *bufio.Reader
 	release func()
+	// mustLogIn is false if it may be the default user with no password.
+	mustLogIn bool
 }
+
+func connOf(r *http.Request) *peekedConn { return r.Context().Value(connKey{}).(*peekedConn) }
 
 func (c *peekedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
 

@@ -74,7 +74,7 @@ func TestPortersStopThoughEachStillHasAConnection(t *testing.T) {
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer ln.Close()
-	go loop.Accept(ln, 8, slog.Default(), func(nc *loop.Socket) { home.Post(func() { s.admit(nc) }) })
+	go loop.Accept(ln, 8, slog.Default(), func(nc *loop.Socket) { home.Post(func() { s.admit(nc, false) }) })
 	s.startPorters()
 	s.clients.Spread(len(s.porters.loops))
 	go home.Run(func() loop.Sleep {

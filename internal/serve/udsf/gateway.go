@@ -17,6 +17,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/config/redact"
 	"example.com/muster/internal/serve/audit"
+	"example.com/muster/internal/serve/loopback"
 	"example.com/muster/internal/serve/udsf/sbi"
 	"example.com/muster/internal/serve/web"
 )
@@ -38,6 +39,8 @@ type Config struct {
 	Authorities          func() (*sbi.Authorities, error)
 	Tokens               func() (*sbi.Tokens, error)
 	Callbacks            sbi.Networks
+	// Owners, if set, are the only local users that are served.
+	Owners loopback.Owners
 	// NRF, if set, is the API root at which to register.
 	NRF                         string
 	Timeout                     time.Duration
@@ -98,7 +101,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	port := web.Config{
 		Handler: g.routes(), Log: g.Log, TLS: g.ServerTLS, HTTP2: true, Name: root.Hostname(), Dropped: g.metrics.countDrop, Distrusted: g.auditHandshake,
 		MaxConnections: g.MaxConnections, MaxHeader: 64 << 10, MaxHeaders: max(g.MaxRequests*headersPerRequest, MaxBuffers/2),
-		ReplyTimeout: g.Timeout + 2*web.TransferTimeout, Grace: g.Timeout + time.Second,
+		ReplyTimeout: g.Timeout + 2*web.TransferTimeout, Grace: g.Timeout + time.Second, Owners: g.Owners,
 	}
 	if g.Tokens != nil || g.Authorities != nil {
 		port.Admit = g.admit

@@ -19,6 +19,8 @@ func (c gatheringConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+func (c gatheringConn) NetConn() net.Conn { return c.Conn }
+
 type gatheringListener struct{ net.Listener }
 
 func (l gatheringListener) Accept() (net.Conn, error) {

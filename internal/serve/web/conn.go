@@ -29,6 +29,8 @@ type conn struct {
 	server *server
 	socket net.Conn
 	from   string
+	// isOwners means that Config.Owners allow its caller.
+	isOwners bool
 
 	admitted chan struct{}
 	// trial lasts for as long as it is a stranger, and open.
@@ -46,7 +48,7 @@ type conn struct {
 }
 
 func newConn(s *server, socket net.Conn) *conn {
-	c := &conn{Conn: socket, server: s, socket: socket, admitted: make(chan struct{})}
+	c := &conn{Conn: socket, server: s, socket: socket, isOwners: s.Owners.Made(socket), admitted: make(chan struct{})}
 	c.from, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	c.trial, c.endTrial = context.WithCancel(context.Background())
 	c.used.Store(int64(time.Since(started)))

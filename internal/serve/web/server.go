@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"example.com/muster/internal/serve/loopback"
 )
 
 // Config describes a server. It needs Handler and Log. The defaults suit a few scrapers and probes.
@@ -28,6 +30,8 @@ type Config struct {
 	HTTP2 bool
 	// Admit, if set, reports whether a request has a credential. If not, it has replied.
 	Admit func(http.ResponseWriter, *http.Request) bool
+	// Owners, if set, are the only local users that are served.
+	Owners loopback.Owners
 	// Name is a host name that is served even on loopback with no TLS or credential. See RefuseForeignNames.
 	Name string
 
@@ -134,6 +138,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if c.security != nil {
 		r = r.WithContext(r.Context())
 		r.TLS = c.security
+	}
+	if !c.isOwners {
+		http.Error(w, "this port has no password, so it serves only the fleet's own user and root", http.StatusForbidden)
+		return
 	}
 	if s.Admit != nil && !s.Admit(w, r) {
 		return

@@ -67,7 +67,7 @@ func (f *Fleet) metrics(ctx context.Context, addr string) (map[string]float64, e
 		return nil, err
 	}
 	if f.options.Password != "" {
-		request = adminapi.WithLogin(request, fleet.Login{User: "bench", Password: f.options.Password})
+		request = adminapi.WithLogin(request, fleet.Login{User: f.options.Username, Password: f.options.Password})
 	}
 	response, err := f.http.Do(request)
 	if err != nil {

@@ -1,0 +1,99 @@
+package loopback
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/lab/require"
+)
+
+var self = Owners{uint32(os.Geteuid())}
+
+func connect(t testing.TB, host string) (caller *net.TCPConn, accepted net.Conn) {
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	require.NoError(t, err)
+	defer listener.Close()
+	dialled, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	accepted, err = listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { dialled.Close(); accepted.Close() })
+	return dialled.(*net.TCPConn), accepted
+}
+
+func TestTheKernelNamesWhoMadeTheCallersSocket(t *testing.T) {
+	hosts := []string{"127.0.0.1", "127.0.0.9"}
+	if listener, err := net.Listen("tcp", "[::1]:0"); err == nil {
+		listener.Close()
+		hosts = append(hosts, "::1")
+	}
+	for _, host := range hosts {
+		caller, accepted := connect(t, host)
+		if others := (Owners{self[0] + 1}); !self.Made(accepted) || others.Made(accepted) || !Owners(nil).Made(accepted) {
+			t.Errorf("at %s, the caller's user is admitted: %v, and where it is no owner: %v", host, self.Made(accepted), others.Made(accepted))
+		}
+		want := end{state: unix.BPF_TCP_ESTABLISHED, uid: self[0], held: true}
+		if got, err := askByProc(addrOf(caller.LocalAddr()), addrOf(caller.RemoteAddr())); got != want {
+			t.Errorf("at %s, /proc shows %+v, %v", host, got, err)
+		}
+		require.NoError(t, caller.CloseWrite())
+		io.Copy(io.Discard, accepted)
+		if !self.Made(accepted) {
+			t.Errorf("at %s, a caller that has sent all its commands is refused", host)
+		}
+	}
+}
+
+func TestASocketThatHasBeenClosedDoesNotPassForRoots(t *testing.T) {
+	caller, accepted := connect(t, "127.0.0.1")
+	caller.Close()
+	io.Copy(io.Discard, accepted)
+	if (Owners{0}).Made(accepted) {
+		t.Error("it is taken for root's")
+	}
+}
+
+func TestAConnectionThatWasResetDoesNotPassForTheNextOnItsPorts(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	// No other test dials from this address, so its port stays free.
+	from := &net.TCPAddr{IP: net.IPv4(127, 83, byte(os.Getpid()>>8), byte(os.Getpid())|1)}
+	dial := func() (*net.TCPConn, net.Conn) {
+		caller, err := net.DialTCP("tcp", from, listener.Addr().(*net.TCPAddr))
+		require.NoError(t, err)
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { caller.Close(); accepted.Close() })
+		return caller, accepted
+	}
+	caller, old := dial()
+	from = caller.LocalAddr().(*net.TCPAddr)
+	caller.SetLinger(0)
+	caller.Close()
+	io.Copy(io.Discard, old)
+	if _, next := dial(); self.Made(old) || !self.Made(next) {
+		t.Errorf("the old one is admitted: %v, and the next: %v", self.Made(old), self.Made(next))
+	}
+}
+
+func TestAListenerIsNoCaller(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	if found, err := askByNetlink(addrOf(listener.Addr()), netip.MustParseAddrPort("127.0.0.1:1")); err == nil && found.ownerIsKnown() {
+		t.Errorf("it is taken for one: %+v", found)
+	}
+}
+
+func BenchmarkMade(b *testing.B) {
+	_, accepted := connect(b, "127.0.0.1")
+	for b.Loop() {
+		self.Made(accepted)
+	}
+}

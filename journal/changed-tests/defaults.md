@@ -1,0 +1,7 @@
+# Tests that safer defaults changed
+
+| test | change | why it is as strict |
+|---|---|---|
+| `TestLoggingIn` | `AUTH any-name` with the default password must now fail | it pinned [the bug](../bugs/an-unknown-name-logged-in.md). It still logs in as `default` |
+| the rig's HTTP requests | they give the name `default`, and not `rig` | the same |
+| the gateway's tests with `--token-key` | they give `--token-issuer`, and their tokens name it | no assertion has changed |
