@@ -139,25 +139,37 @@ var (
 	ErrNoPacket = errors.New("the bundle came without the voters' credentials")
 )
 
+func findKey(keys []ed25519.PrivateKey, wanted []ed25519.PublicKey) ed25519.PrivateKey {
+	if i := slices.IndexFunc(keys, func(k ed25519.PrivateKey) bool { return HasKey(wanted, Public(k)) }); i >= 0 {
+		return keys[i]
+	}
+	return nil
+}
+
+// OpenShared returns the files that every key in the trust can read. It needs no packet.
+func (b *Bundle) OpenShared(keys ...ed25519.PrivateKey) (shared Files, err error) {
+	key := findKey(keys, b.Readers())
+	if key == nil {
+		return nil, ErrNoPart
+	}
+	for _, sealed := range b.body.Shared {
+		if shared == nil {
+			shared, err = unseal(sealed, key)
+		}
+	}
+	return shared, err
+}
+
 // Open returns all that some keys can read.
 func (b *Bundle) Open(keys ...ed25519.PrivateKey) (*Contents, error) {
 	t := &b.Trust
 	c := &Contents{Fleet: t.Fleet, Operators: t.Operators, Hosts: t.Hosts, Trusted: t.Files, Public: b.body.Files}
 	c.Packets = map[string]Files{}
-	find := func(wanted ...ed25519.PublicKey) ed25519.PrivateKey {
-		if i := slices.IndexFunc(keys, func(k ed25519.PrivateKey) bool { return HasKey(wanted, Public(k)) }); i >= 0 {
-			return keys[i]
-		}
-		return nil
-	}
-	if find(b.Readers()...) == nil {
-		return nil, ErrNoPart
-	}
+	find := func(wanted ...ed25519.PublicKey) ed25519.PrivateKey { return findKey(keys, wanted) }
 	var sharedErr, privateErr error
-	for _, sealed := range b.body.Shared {
-		if c.Shared == nil {
-			c.Shared, sharedErr = unseal(sealed, find(b.Readers()...))
-		}
+	c.Shared, sharedErr = b.OpenShared(keys...)
+	if sharedErr == ErrNoPart {
+		return nil, ErrNoPart
 	}
 	if key := find(append(slices.Clip(t.Operators), b.Authority())...); key != nil {
 		c.Private, privateErr = unseal(b.body.Private, key)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/roster"
 )
@@ -74,6 +75,9 @@ type followedUsers struct {
 	list      *watched[users.List]
 	passwords *watched[[]string]
 	table     *users.Table
+	// own is the folder's list. The table has what is left of it within the users of later, which is a bundle that the folder lacked, or nil.
+	own, laterUsers users.List
+	later           *bundle.Bundle
 	// witnessCheck is made from table's list, before that admits anyone. See [Credentials.CheckWitness].
 	witnessCheck atomic.Pointer[func([]roster.Process) error]
 }
@@ -90,7 +94,40 @@ func (cr *Credentials) followUsers() error {
 
 func (cr *Credentials) admit(list users.List) {
 	cr.users.witnessCheck.Store(new(witnessCheck(&list)))
+	cr.users.own = list
+	if cr.users.later != nil {
+		list = list.Within(&cr.users.laterUsers)
+	}
 	cr.users.table = users.NewTable(list, cr.builtInUsers()...)
+}
+
+// HeedUsersOf takes away, in memory, whatever a bundle takes from the users, if it is newer than the folder's.
+// That lasts until the folder has caught up. It reports whether the bundle was news.
+func (cr *Credentials) HeedUsersOf(b *bundle.Bundle) bool {
+	f := &cr.users
+	if cr.fleet.Compare(b) != bundle.Newer {
+		return false
+	}
+	keys, _ := cr.fleet.keys("")
+	shared, _ := b.OpenShared(keys...)
+	list, err := users.Parse(shared[usersPath])
+	if err != nil { // as on a host that has been revoked
+		list = users.List{}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.later != nil && b.Compare(f.later) != bundle.Newer {
+		return false
+	}
+	f.later, f.laterUsers = b, list
+	cr.admit(f.own)
+	return true
+}
+
+// hasOvertaken reports whether the folder's bundle is newer than another.
+func (cr *Credentials) hasOvertaken(other *bundle.Bundle) bool {
+	own := cr.Bundle()
+	return own != nil && own.Compare(other) == bundle.Newer
 }
 
 // Users is like [Config.Users], with the built-in users added. The pointer changes only
@@ -99,8 +136,11 @@ func (cr *Credentials) Users() *users.Table {
 	f := &cr.users
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	before := f.list.version
-	list, inUse := f.list.get(), f.table.List()
+	before, overtaken := f.list.version, f.later != nil && cr.hasOvertaken(f.later)
+	if overtaken {
+		f.later = nil
+	}
+	list, inUse := f.list.get(), f.own
 	switch err := f.passwords.refresh(); {
 	case err == nil:
 		list.SetDefault(hashesOf(f.passwords.value...))
@@ -110,7 +150,7 @@ func (cr *Credentials) Users() *users.Table {
 	operators := cr.OperatorsNow()
 	rekeyed := !f.layout.GroupKey.Equal(cr.GroupKey()) || !slices.Equal(f.layout.HintKey, cr.HintKey()) ||
 		!slices.EqualFunc(f.operators, operators, slices.Equal)
-	if f.list.version != before || !slices.Equal(list.Default, inUse.Default) || rekeyed {
+	if f.list.version != before || !slices.Equal(list.Default, inUse.Default) || rekeyed || overtaken {
 		f.layout, f.operators = cr.Layout(), operators
 		cr.admit(list)
 	}

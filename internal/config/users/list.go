@@ -72,6 +72,22 @@ func (l *List) Digest() string {
 	return hex.EncodeToString(sum[:8])
 }
 
+// Within returns the list without the credentials that a later one lacks, and with that one's limits. It gains no credential.
+func (l List) Within(later *List) List {
+	common := func(ours, theirs []Hash) []Hash {
+		return slices.DeleteFunc(slices.Clone(ours), func(h Hash) bool { return !slices.Contains(theirs, h) })
+	}
+	var kept []User
+	for _, u := range later.Users {
+		if ours, err := l.Find(u.Name); err == nil {
+			u.Hashes = common(ours.Hashes, u.Hashes)
+			kept = append(kept, u)
+		}
+	}
+	l.Default, l.Users = common(l.Default, later.Default), slices.DeleteFunc(kept, func(u User) bool { return len(u.Hashes) == 0 })
+	return l
+}
+
 // Add adds a named user. Like every change, it must be followed by Check.
 func (l *List) Add(u User) { l.Users, l.EverNamed = append(l.Users, u), true }
 

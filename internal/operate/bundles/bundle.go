@@ -108,13 +108,7 @@ func (e *Exchange) send(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	context.AfterFunc(request.Context(), func() { conn.Close() })
-	binding, err := adminapi.Binding(conn.ConnectionState())
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set(adminapi.LoginHeader, e.folder.BundleLogin(e.host, binding))
-	dial := func(context.Context, string, string) (net.Conn, error) { return conn, nil }
-	return (&http.Transport{DialTLSContext: dial, DisableKeepAlives: true}).RoundTrip(request)
+	return adminapi.SendAsFolder(conn, request, e.folder, e.host)
 }
 
 func (e *Exchange) note(host string, response *http.Response) {
@@ -309,16 +303,7 @@ func SomeoneHas(ctx context.Context, f *fleet.Config, host, id string) bool {
 			others = append(others, addrs[rand.N(len(addrs))])
 		}
 	}
-	if len(others) == 0 {
-		return false
-	}
-	url := "http://" + fleet.HTTPAddr(others[rand.N(len(others))]) + adminapi.BundleIsPath + id
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return false
-	}
-	response, err := (&http.Transport{DialContext: resolver.Default.DialContext, DisableKeepAlives: true}).RoundTrip(request)
-	return err == nil && admin.ReadReply("", response, nil) == nil
+	return len(others) > 0 && adminapi.HasBundle(ctx, resolver.Default, others[rand.N(len(others))], id)
 }
 
 // CatchUp has a host's folder ask a few other hosts, until one is not behind it, and take what that one has.

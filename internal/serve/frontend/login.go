@@ -1,7 +1,9 @@
 package frontend
 
 import (
+	"cmp"
 	"crypto/tls"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/config/password"
@@ -13,6 +15,7 @@ import (
 const (
 	needPassword  = resp.Failure("NOAUTH send AUTH or HELLO with a user's name and password")
 	wrongPassword = resp.Failure("WRONGPASS there is no user with that name and password")
+	usersInDoubt  = resp.Failure("CLUSTERDOWN this voter reaches the HTTP ports of no majority of its group, so it cannot tell whether that user has been removed: try another")
 	limitsChanged = resp.Failure("NOPERM the transaction was discarded, because its user's role or prefixes have changed")
 )
 
@@ -72,7 +75,13 @@ func (c *Conn) logIn(name []byte, call *resp.Call) {
 	if call.Failure != "" {
 		return
 	}
+	inDoubt := c.doubtsUser(string(name)) // first, since a doubt ends after the users have changed
 	u, password := s.latestUsers().LogIn(string(name), sent, c.tlsState(), !c.mustLogIn)
+	if inDoubt {
+		call.Fail(usersInDoubt)
+		c.ending = true // or the commands behind this one would get NOAUTH, which clients take to be final
+		return
+	}
 	if u == nil {
 		call.Fail(wrongPassword)
 		c.audit(audit.LoginFailed, s.users.KnownName(string(name)), "password")
@@ -81,12 +90,24 @@ func (c *Conn) logIn(name []byte, call *resp.Call) {
 	c.logInAs(u, password, call.Fail)
 }
 
+func (s *Service) doubtsUsers() bool { return s.cfg.DoubtsUsers != nil && s.cfg.DoubtsUsers() }
+
+// doubtsUser reports whether a login under this name rests on a list of users that may be old.
+func (c *Conn) doubtsUser(name string) bool {
+	needsNoPassword := !c.mustLogIn && cmp.Or(name, users.Default) == users.Default
+	return c.service.doubtsUsers() && !needsNoPassword && !strings.HasPrefix(name, users.ReservedPrefix)
+}
+
 // logInAtOnce is for a new connection, which needs no AUTH if it has shown a user's certificate, or no password is needed.
 func (c *Conn) logInAtOnce() {
 	s := c.service
 	var u *users.User
 	key, shown := password.Shown(c.tlsState())
-	if shown {
+	if shown && s.doubtsUsers() {
+		c.hangUp(usersInDoubt)
+		c.settle()
+		return
+	} else if shown {
 		u = s.latestUsers().Holder(key)
 	} else if !c.mustLogIn && s.hasRoomFor(users.Default) {
 		u = s.users.Find(users.Default)

@@ -112,6 +112,8 @@ type Config struct {
 	MemoryShort func() bool
 	// Users returns the latest users. If it is nil, there is only the default user.
 	Users func() *users.Table
+	// DoubtsUsers, if set, reports whether those may have been changed elsewhere. Only Muster's own parts may then log in.
+	DoubtsUsers func() bool
 	// GroupOfProof returns the group that has signed a sweeper's proof.
 	GroupOfProof func(proof string) (group int, _ error)
 	// NeedTLS says that clients connect with TLS.

@@ -76,6 +76,7 @@ func (s *server) takeBundle(_ http.ResponseWriter, r *http.Request) (any, error)
 	case errors.Is(err, bundle.ErrNoPacket):
 		receipt.NeedsPackets = true
 	case err != nil:
+		s.heedUsers(b)
 		s.log.Warn("a bundle could not be taken", "version", b.Version(), "error", err)
 		return nil, refusal{http.StatusConflict, fmt.Sprint("it cannot take the bundle: ", err)}
 	case taken.Relation == bundle.Foreign:

@@ -46,7 +46,7 @@ func (s *server) newClients() *frontend.Service {
 		MaxBytes: s.budget.Store, GroupMaxBytes: s.storeLimit, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		IDWindow: s.cfg.Fleet.IDWindow(), Observe: s.observeRequest, Log: s.log, Audit: s.audit,
 		GroupOfProof: s.groupOfProof,
-		Users:        s.users, NeedTLS: s.needTLS, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
+		Users:        s.users, DoubtsUsers: s.usersDoubt.lasts, NeedTLS: s.needTLS, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
 	})
 }
 
@@ -60,6 +60,7 @@ func (s *server) serveClients(ln net.Listener) {
 				return
 			}
 		}
+		s.usersDoubt.await()
 		// Waiting keeps a stalled loop from collecting descriptors without bound.
 		admitting <- struct{}{}
 		defer func() { <-admitting }()

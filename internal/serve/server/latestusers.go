@@ -1,0 +1,201 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/store/bounded"
+)
+
+// A host's users.json is old if the host was down or cut off during a change, or could not store it. So a voter on a host
+// asks the other voters of its group for their bundles, and applies any later one's removals from memory.
+//
+// It admits no user until a majority of the group, with itself, has answered. That includes one which has
+// any change that reached a majority, and it costs no service, since a group serves only with a majority.
+// Nothing here touches the voter's seat, or the logins of Muster's own parts.
+
+const (
+	// usersCheck is the longest time between two looks at another voter, and usersRetry that while in doubt.
+	usersCheck, usersRetry = 10 * time.Second, 2 * time.Second
+	// usersPause is the least time between two rounds of asking, and the longest that a new client waits for one.
+	usersPause = 500 * time.Millisecond
+	// usersPatience bounds a round. The next does not wait for it.
+	usersPatience = 30 * time.Second
+	// longestHead is many times that of the largest fleet's bundle.
+	longestHead = 16 << 20
+)
+
+// A usersDoubt says whether the voter has yet to show that it has the latest users.
+type usersDoubt struct {
+	// ended is nil if there is no doubt. It is closed when that becomes so.
+	ended atomic.Pointer[chan struct{}]
+	// wanted asks for a round.
+	wanted chan struct{}
+}
+
+func (d *usersDoubt) lasts() bool { return d.ended.Load() != nil }
+
+func (d *usersDoubt) begin() { d.ended.CompareAndSwap(nil, new(make(chan struct{}))) }
+
+func (d *usersDoubt) end() {
+	if ended := d.ended.Swap(nil); ended != nil {
+		close(*ended)
+	}
+}
+
+// await gives a doubt a moment to end, so that a client seldom has to be refused.
+func (d *usersDoubt) await() {
+	if ended := d.ended.Load(); ended != nil {
+		signal(d.wanted)
+		select {
+		case <-*ended:
+		case <-time.After(usersPause):
+		}
+	}
+}
+
+// startCheckingUsers comes before the first client. Any folder but a host's is the source of its users, or is kept by Kubernetes.
+func (s *server) startCheckingUsers(ctx context.Context) {
+	if s.cfg.Fleet.JoinedAs() != "" {
+		s.usersDoubt.wanted = make(chan struct{}, 1)
+		s.usersDoubt.begin()
+		go s.checkUsers(ctx)
+	}
+}
+
+func (s *server) checkUsers(ctx context.Context) {
+	for ctx.Err() == nil {
+		if s.usersDoubt.lasts() || !s.anotherHasOurBundle(ctx) {
+			if s.lacksLeader(ctx) { // so it may be cut off, and may miss a change
+				s.usersDoubt.begin()
+			}
+			go s.askForUsers(ctx)
+		}
+		time.Sleep(usersPause)
+		wait := usersCheck
+		if s.usersDoubt.lasts() {
+			wait = usersRetry
+		}
+		select {
+		case <-s.usersDoubt.wanted:
+		case <-time.After(wait/2 + rand.N(wait/2) - usersPause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *server) lacksLeader(ctx context.Context) bool {
+	if s.usersDoubt.lasts() {
+		return false // or a doubt that has just ended could begin again
+	}
+	lacks, _ := ask(ctx, s, stallTimeout, func(answer func(bool, error)) { answer(!s.hasLeader(), nil) })
+	return lacks
+}
+
+// otherVoters returns the client addresses at which the group's other slots may be.
+func (s *server) otherVoters() (addrs []string) {
+	layout, members := s.credentials.Layout(), s.gossip.Map().Route(s.cfg.Group).Members
+	for slot, member := range members {
+		if slot != s.cfg.Slot {
+			addrs = append(addrs, member, layout.Addr(s.cfg.Group, slot), layout.SecondHome(fleet.Voter{Group: s.cfg.Group, Slot: slot}))
+		}
+	}
+	slices.Sort(addrs)
+	return slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return addr == "" })
+}
+
+// anotherHasOurBundle is all that an idle voter does, so it goes without TLS. It ends no doubt.
+func (s *server) anotherHasOurBundle(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, usersRetry)
+	defer cancel()
+	own, members := s.credentials.Bundle(), s.gossip.Map().Route(s.cfg.Group).Members
+	other := members[(s.cfg.Slot+1+rand.N(len(members)-1))%len(members)]
+	return own != nil && other != "" && adminapi.HasBundle(ctx, s.names, other, own.ID())
+}
+
+// askForUsers is one round.
+func (s *server) askForUsers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, usersPatience)
+	defer cancel()
+	type answer struct {
+		slot int
+		err  error
+	}
+	addrs := s.otherVoters()
+	answers := make(chan answer, len(addrs))
+	for _, addr := range addrs {
+		go func() {
+			slot, err := s.learnUsersFrom(ctx, addr)
+			answers <- answer{slot, err}
+		}()
+	}
+	heard := map[int]bool{s.cfg.Slot: true}
+	for range addrs {
+		if a := <-answers; a.err == nil {
+			heard[a.slot] = true
+		}
+		if len(heard) > fleet.Slots/2 {
+			s.usersDoubt.end()
+		}
+	}
+}
+
+// learnUsersFrom applies the bundle of another voter of the group, if that is later. It returns that voter's slot.
+func (s *server) learnUsersFrom(ctx context.Context, addr string) (slot int, _ error) {
+	f := s.cfg.Fleet
+	config, err := f.DialTLS()
+	if err != nil {
+		return 0, err
+	}
+	conn, err := s.names.DialTLS(ctx, net.Dialer{}, fleet.HTTPAddr(addr), config)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	who, err := f.Identify(conn.ConnectionState().PeerCertificates[0])
+	if err != nil || who.Group != s.cfg.Group {
+		return 0, errors.New("it is no voter of this group")
+	}
+	head, err := s.fetchHead(ctx, conn, addr)
+	if head != nil {
+		s.heedUsers(head)
+	}
+	return who.Slot, err
+}
+
+// fetchHead returns nil and no error if the other voter has the same bundle.
+func (s *server) fetchHead(ctx context.Context, conn *tls.Conn, addr string) (*bundle.Bundle, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+fleet.HTTPAddr(addr)+adminapi.BundleHeadPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	if own := s.credentials.Bundle(); own != nil {
+		request.Header.Set("If-None-Match", own.ID())
+	}
+	response, err := adminapi.SendAsFolder(conn, request, s.cfg.Fleet, "")
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotModified {
+		return nil, nil
+	}
+	return bundle.ParseHead(bounded.NewReader(response.Body, longestHead))
+}
+
+func (s *server) heedUsers(b *bundle.Bundle) {
+	if isNews := s.credentials.HeedUsersOf(b); isNews {
+		s.log.Info("this host lacks a later version of the fleet's files: any user that it removes is refused meanwhile", "version", b.Version())
+		s.rereadUsers()
+	}
+}
