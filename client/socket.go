@@ -94,7 +94,14 @@ func (c *Client) greet(ctx context.Context, conn net.Conn, login login) (*socket
 			conn.Close()
 			return nil, fmt.Errorf("%s: %w", addr, err)
 		}
-		conn, sent = secure, password.ToSend(sent, secure.ConnectionState())
+		proof, err := password.ToSend(login.username, sent, secure.ConnectionState())
+		if err != nil {
+			conn.Close()
+			err = fmt.Errorf("%s: %w", addr, errorReply("WRONGPASS "+err.Error()))
+			c.noteRefusal(login, err)
+			return nil, err
+		}
+		conn, sent = secure, proof
 	}
 	s := &socket{Conn: conn, addr: addr, login: login, client: c, in: make([]byte, 0, minRead)}
 	if login.username != "" {

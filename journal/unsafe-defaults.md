@@ -1,7 +1,9 @@
 # Defaults that were called unsafe
 
-A model that read the documents listed five. Parts of two are fixed: [backups](bugs/nothing-tells-a-forged-backup.md), [the default user's connections](bugs/default-connections-outlive-their-password.md),
-and [a host without `muster up`](bugs/a-host-without-up-keeps-a-removed-user.md). This is why the rest stay. Most are [choices, and not proofs](#the-check-of-these-arguments), so the known issues still list them.
+A model that read the documents listed five. Most are fixed: [loopback](bugs/any-local-user-could-read-every-session.md), [a removed user](bugs/a-host-that-was-behind-admitted-a-removed-user.md),
+[backups](bugs/a-backup-was-unencrypted-or-unproved-by-default.md), [sent passwords](bugs/musters-own-clients-sent-an-old-password.md), and [the default user's connections](bugs/default-connections-outlive-their-password.md).
+The first two sections below still hold. The others are the arguments by which those defaults once stayed, and which [did not hold up](#the-check-of-these-arguments). What survives of them is that an older fleet's unattended backup
+may be unencrypted, that users' certificates do not expire, and that a password is sent where TLS is off.
 
 ## Clients know nothing of revocations
 

@@ -90,5 +90,8 @@ func TestARestoresPlanSaysIfNoOperatorOfTheFleetHasSignedTheBackup(t *testing.T)
 		t.Errorf("the fleet's own backup is doubted:\n%s", plan)
 	}
 	s.MustRun("rotate", "operator", "--unchecked")
-	must(t, rig.Says(s.MustRun("restore", "--from", folder), "Unproved", "--confirm"))
+	must(t, rig.Says(s.MustRun("restore", "--from", folder), "Unproved", "--allow-unproved --confirm"))
+	plan := rig.PlanIn(s.MustRun("restore", "--from", folder))
+	s.MustFail("may be forged", "restore", "--from", folder, "--confirm", plan)
+	s.MustRun("restore", "--from", folder, "--confirm", plan, "--allow-unproved")
 }

@@ -78,7 +78,11 @@ func logIn(ctx context.Context, conn *tls.Conn, credentials func(context.Context
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err
 	}
-	user, secret = cmp.Or(user, "default"), password.ToSend(secret, conn.ConnectionState())
+	user = cmp.Or(user, "default")
+	secret, err = password.ToSend(user, secret, conn.ConnectionState())
+	if err != nil {
+		return fmt.Errorf("WRONGPASS %w", err)
+	}
 	if _, err := fmt.Fprintf(conn, "*3\r\n$4\r\nAUTH\r\n$%d\r\n%s\r\n$%d\r\n%s\r\n", len(user), user, len(secret), secret); err != nil {
 		return err
 	}

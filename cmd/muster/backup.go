@@ -25,22 +25,17 @@ type destinationFlags struct {
 
 	// Unencrypted saves keeping a key. It is off because whoever can read the backup then has every session. Turn it on
 	// if its folder is encrypted and guarded as the voters' volumes are. See journal/unsafe-defaults.md.
-	Unencrypted bool `xor:"encryption" help:"Accept that. At a terminal, a fleet that uses TLS needs this or a recipient."`
+	Unencrypted bool `xor:"encryption" help:"Accept that. A fleet that uses TLS needs this or a recipient."`
 }
 
-// checkEncryption is for a command that someone attends. A nightly job that began to fail would leave its fleet with no backup.
+// checkEncryption spares only the unattended jobs of an older fleet. One that began to fail would leave its fleet with no backup.
 func (c *destinationFlags) checkEncryption(f *fleet.Config) error {
-	if len(c.Recipient) > 0 || c.Unencrypted || !f.NeedsTLS(fleet.HostOf(f.Addr(0, 0))) {
+	attended := term.IsTerminal(int(os.Stdin.Fd())) && onTerminal()
+	mustChoose := f.EncryptBackups || attended && f.NeedsTLS(fleet.HostOf(f.Addr(0, 0)))
+	if len(c.Recipient) > 0 || c.Unencrypted || !mustChoose {
 		return nil
 	}
 	return errors.New("the backup would show every session to whoever can read it: give --recipient, or accept that with --unencrypted")
-}
-
-func (c *destinationFlags) checkEncryptionIfAttended(f *fleet.Config) error {
-	if term.IsTerminal(int(os.Stdin.Fd())) && onTerminal() {
-		return c.checkEncryption(f)
-	}
-	return nil
 }
 
 func (c *destinationFlags) options() (backups.BackupOptions, error) {
@@ -78,7 +73,7 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkEncryptionIfAttended(f); err != nil {
+	if err := c.checkEncryption(f); err != nil {
 		return err
 	}
 	if c.Keep > 0 {

@@ -88,7 +88,8 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) || len(plan.Forks()) > 0 || plan.GivesUpCopies() && !c.GiveUpCopies {
+	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) || len(plan.Forks()) > 0 || plan.GivesUpCopies() && !c.GiveUpCopies ||
+		c.needsAllowUnproved(client.Config, plan, files) {
 		return c.propose(client, plan, files)
 	}
 	if err := recovery.Recover(bounded, client, plan, files...); err != nil {
@@ -240,7 +241,11 @@ func (c *recoverCmd) propose(client *admin.Client, plan *rescue.Plan, files reco
 	if plan.GivesUpCopies() && !c.GiveUpCopies {
 		return refuseUnlessGivenUp(client, flags)
 	}
-	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, client.Command("recover", "%s --confirm %s", flags, plan.ID))
+	command := client.Command("recover", "%s%s --confirm %s", flags, allowingUnproved(c.needsAllowUnproved(client.Config, plan, files)), plan.ID)
+	if c.Confirm == plan.ID { // so that flag is all that it lacks
+		return refuseUnproved(command)
+	}
+	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, command)
 	if c.Confirm != "" {
 		return rescue.ErrEvidenceChanged
 	}

@@ -16,6 +16,7 @@ import (
 type restoreCmd struct {
 	fleetFlag
 	backupFlags
+	unprovedFlag
 	Confirm string        `placeholder:"PLAN" help:"Carry out the plan with this name. Without it nothing changes."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for a group that does not answer (default: ${default})."`
 	Keep    []string      `placeholder:"CODE" help:"Leave an alias that is on several sessions with this one. A plan that cannot tell which prints the codes."`
@@ -66,7 +67,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 			"Find out from the program that owns the sessions, and add one --keep for each alias. " +
 			"Or, if a wrong alias is better than the wait, add --allow-wrong-aliases.\nNothing has been changed")
 	}
-	flags := c.backupFlags.String() + c.choices()
+	flags := c.backupFlags.String() + c.choices() + allowingUnproved(!plan.Proved)
 	command := client.Command("restore", "%s --confirm %s", flags, plan.ID)
 	if c.From == stream {
 		command += "   # with the same stream as its input"
@@ -82,6 +83,10 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 			return errors.New("that is not the plan for this backup and this fleet as they are now: look at the new plan, and confirm that")
 		}
 		return nil
+	}
+	if !plan.Proved && !c.AllowUnproved {
+		backups.PrintRestorePlan(printer(), plan)
+		return refuseUnproved(command)
 	}
 	losses, err := backups.Restore(ctx, client, plan, meter, func() { publishRecords(ctx, f, "restore") })
 	if err != nil {

@@ -47,7 +47,7 @@ func (c *salvageCmd) save(ctx context.Context, options backups.BackupOptions) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkEncryptionIfAttended(f); err != nil {
+	if err := c.checkEncryption(f); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
@@ -63,6 +63,7 @@ type salvagedFlags struct {
 	// GiveUpCopies saves fetching old disks. It is off because those may have the only copy of some sessions. Turn it
 	// on if they are gone, or too old to be of use. See journal/bugs/a-rollback-across-two-moves-lost-sessions.md.
 	GiveUpCopies bool `help:"Go on even if the disks of another group may have sessions that the plan would lose."`
+	unprovedFlag
 }
 
 func (f salvagedFlags) open(ctx context.Context) (files recovery.Salvages, _ error) {
@@ -93,7 +94,13 @@ func (f salvagedFlags) String() (flags string) {
 	if f.GiveUpCopies {
 		flags += " --give-up-copies"
 	}
-	return flags
+	return flags + allowingUnproved(f.AllowUnproved)
+}
+
+// needsAllowUnproved reports whether a plan reads a file that may be forged, without the operator's word.
+func (f salvagedFlags) needsAllowUnproved(config *fleet.Config, plan *rescue.Plan, files recovery.Salvages) bool {
+	isUnproved := func(b *backup.Backup) bool { return !recovery.IsProved(config, b) }
+	return !f.AllowUnproved && len(plan.Saved) > 0 && slices.ContainsFunc(files, isUnproved)
 }
 
 // refuseUnlessChosen follows a plan that has a fork. flags are those of the recover so far.

@@ -111,7 +111,11 @@ func (c *Caller) checkSeat(ctx context.Context, conn *tls.Conn, addr string, nam
 		if err != nil {
 			return err
 		}
-		request.SetBasicAuth(login.User, password.ToSend(login.Password, conn.ConnectionState()))
+		proof, err := password.ToSend(login.User, login.Password, conn.ConnectionState())
+		if err != nil {
+			return err
+		}
+		request.SetBasicAuth(login.User, proof)
 	}
 	if err := request.Write(conn); err != nil {
 		return err

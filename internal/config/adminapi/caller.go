@@ -129,7 +129,10 @@ func (c *Caller) do(
 		if err != nil {
 			return nil, err
 		}
-		request = WithLogin(request, login)
+		request, err = WithLogin(request, login)
+		if err != nil {
+			return nil, err
+		}
 	}
 	response, err := transport.RoundTrip(request)
 	if errors.Is(err, context.DeadlineExceeded) && c.Names.Known(host) == nil {
@@ -139,18 +142,21 @@ func (c *Caller) do(
 }
 
 // WithLogin returns the request with a login. Under TLS that is a proof for whichever connection
-// the request gets, if the password allows: see package password.
-func WithLogin(request *http.Request, login fleet.Login) *http.Request {
-	if request.URL.Scheme != "https" || !password.IsKey(login.Password) {
+// the request gets: see package password.
+func WithLogin(request *http.Request, login fleet.Login) (*http.Request, error) {
+	if request.URL.Scheme != "https" {
 		request.SetBasicAuth(login.User, login.Password)
-		return request
+		return request, nil
+	} else if err := password.Check(login.User, login.Password); err != nil {
+		return nil, err
 	}
 	sign := func(got httptrace.GotConnInfo) {
 		if conn, ok := got.Conn.(*tls.Conn); ok {
-			request.SetBasicAuth(login.User, password.ToSend(login.Password, conn.ConnectionState()))
+			proof, _ := password.ToSend(login.User, login.Password, conn.ConnectionState()) // it has been checked
+			request.SetBasicAuth(login.User, proof)
 		}
 	}
-	return request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: sign}))
+	return request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: sign})), nil
 }
 
 // Close drops the connections that are kept. The Caller can still be used.

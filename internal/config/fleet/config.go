@@ -80,6 +80,9 @@ type Config struct {
 	FirstGroups int `toml:"first_groups"`
 	// FeatureLevel is zero in a fleet that release 7 made, until its upgrade is finished. See level.go.
 	FeatureLevel int `toml:"feature_level"`
+	// EncryptBackups makes every backup need a recipient, or the operator's word. It is off in older fleets, whose
+	// nightly jobs would fail unseen. `muster init` turns it on wherever clients need TLS. See journal/unsafe-defaults.md.
+	EncryptBackups bool `toml:"encrypt_backups"`
 	Settings
 	// Voters holds each group's five home addresses, as clients dial them. A
 	// voter may run elsewhere: its group's roster says where. Rows are

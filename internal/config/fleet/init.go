@@ -123,6 +123,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 	if o.Voters == nil && !x.Exists() {
 		c.numberBesideWitnesses(cmp.Or(o.BasePort, DefaultBasePort))
 	}
+	c.EncryptBackups = !o.Unenrolled && len(c.Voters) > 0 && c.NeedsTLS(HostOf(c.Addr(0, 0)))
 	return c, c.CheckFenced()
 }
 
@@ -197,7 +198,7 @@ func (c *Config) render() []byte {
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderLevel() + c.renderWitnesses() + c.renderVolume() + c.renderHealAfter() + c.renderEventBuffer() + c.renderTwoSites() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines() + c.renderHeirs())
+	b.WriteString("]\n" + c.renderLevel() + c.renderEncryptBackups() + c.renderWitnesses() + c.renderVolume() + c.renderHealAfter() + c.renderEventBuffer() + c.renderTwoSites() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines() + c.renderHeirs())
 	return b.Bytes()
 }
 
@@ -243,3 +244,10 @@ func (c *Config) renderFirstGroups() string {
 
 // quoted lists the elements of an array of strings.
 func quoted(words []string) string { return `"` + strings.Join(words, `", "`) + `"` }
+
+func (c *Config) renderEncryptBackups() string {
+	if !c.EncryptBackups {
+		return ""
+	}
+	return "\n# A backup or a salvage needs --recipient, or else --unencrypted.\nencrypt_backups = true\n"
+}

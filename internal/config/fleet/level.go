@@ -12,7 +12,7 @@ import (
 // `muster upgrade --finish` write it. A file without it is of a fleet that an earlier release may have to read again.
 
 // levelOfSetting has each setting that a release of [session.FloorLevel] refuses, and the level from which a file may have it.
-var levelOfSetting = map[string]int{"feature_level": session.EighthLevel}
+var levelOfSetting = map[string]int{"feature_level": session.EighthLevel, "encrypt_backups": session.EighthLevel}
 
 // Level returns the feature level at which the fleet's groups are founded, at least.
 func (c *Config) Level() int { return max(c.FeatureLevel, session.FloorLevel) }

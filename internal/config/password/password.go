@@ -4,7 +4,7 @@
 // password is also the seed of an Ed25519 key. A client signs its TLS connection with that key, and sends
 // the proof in the password's place, where it is good for that connection only. Voters hold the public key.
 //
-// The password's own form says whether to do so. No voter can therefore talk a client into sending it.
+// The password's own form says whether it is such a seed, and any other is not used. No voter can therefore talk a client into sending one.
 // Stock clients send it all the same, and voters accept that too. They can use a certificate instead: see certificate.go.
 package password
 
@@ -14,6 +14,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -70,17 +71,34 @@ func StandIn(key ed25519.PrivateKey) string {
 	return password
 }
 
-// ToSend returns what to send as the password on a TLS connection that has done its handshake.
-func ToSend(password string, state tls.ConnectionState) string {
-	if !IsKey(password) {
-		return password
+// BuiltInPrefix begins the names of Muster's own parts. Their passwords read no session, and are sent as they are.
+const BuiltInPrefix = "muster."
+
+// ErrNotKey is why a password is not used over TLS.
+var ErrNotKey = errors.New("the password was not sent, since a stolen voter could use it in every group: it is mistyped, chosen by hand, or from before release 4. " +
+	"`muster user rotate` or `muster rotate password` makes one that signs the connection instead")
+
+// Check returns ErrNotKey if a login over TLS would give a user's password away.
+func Check(user, password string) error {
+	if password == "" || IsKey(password) || strings.HasPrefix(user, BuiltInPrefix) {
+		return nil
+	}
+	return ErrNotKey
+}
+
+// ToSend returns what to send as a user's password on a TLS connection that has done its handshake.
+func ToSend(user, password string, state tls.ConnectionState) (string, error) {
+	if err := Check(user, password); err != nil {
+		return "", err
+	} else if !IsKey(password) {
+		return password, nil
 	}
 	key := keyOf(password)
 	if other, ok := standIns.Load(password); ok {
 		key = other.(ed25519.PrivateKey)
 	}
 	proof := slices.Concat([]byte(key.Public().(ed25519.PublicKey)), ed25519.Sign(key, signedText(&state)))
-	return proofPrefix + hex.EncodeToString(proof)
+	return proofPrefix + hex.EncodeToString(proof), nil
 }
 
 // Received returns the verifier that a client claims by sending a password or a proof. The claim holds only

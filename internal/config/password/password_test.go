@@ -12,8 +12,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 // connect returns the two ends of a new TLS connection.
@@ -35,7 +33,8 @@ func TestAProofIsGoodOnlyOnItsOwnConnection(t *testing.T) {
 	secret := New()
 	client, server := connect(t)
 	_, other := connect(t)
-	proof, held := ToSend(secret, client), VerifierOf(secret)
+	proof, _ := ToSend("smf", secret, client)
+	held := VerifierOf(secret)
 	accepts := func(sent string, state *tls.ConnectionState) bool {
 		claimed, holds := Received(sent, state)
 		return claimed == held && holds()
@@ -52,11 +51,19 @@ func TestAProofIsGoodOnlyOnItsOwnConnection(t *testing.T) {
 	}
 }
 
-func TestAnOlderPasswordIsSentAndHashedAsBefore(t *testing.T) {
+func TestAnOlderPasswordIsHashedAsBeforeAndNeverSent(t *testing.T) {
 	secret := rand.Text()
 	client, _ := connect(t)
-	if ToSend(secret, client) != secret || VerifierOf(secret) != sha256.Sum256([]byte(secret)) {
-		t.Error("an older voter would refuse it")
+	if VerifierOf(secret) != sha256.Sum256([]byte(secret)) {
+		t.Error("a stock client could not log in with it")
+	}
+	for _, user := range []string{"", "default", "smf"} {
+		if sent, err := ToSend(user, secret, client); sent != "" || err != ErrNotKey {
+			t.Errorf("for %q, whoever has a voter's certificate is given %q: %v", user, sent, err)
+		}
+	}
+	if sent, err := ToSend("muster.voter", secret, client); sent != secret {
+		t.Errorf("an older voter would refuse Muster's own login: %v", err)
 	}
 }
 
@@ -65,9 +72,4 @@ func TestANewPasswordHasTheShapeOfAnOlderOne(t *testing.T) {
 	if secret := New(); !shape.MatchString(secret) || !IsKey(secret) || !shape.MatchString(rand.Text()) {
 		t.Errorf("a new password is %q", secret)
 	}
-}
-
-func TestOpenBugAPasswordOfAnEarlyReleaseIsSentAsItIs(t *testing.T) {
-	early := rand.Text()
-	openbug.Shows(t, ToSend(early, tls.ConnectionState{}) == early, "whoever has a voter's certificate is given the password")
 }

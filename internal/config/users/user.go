@@ -26,7 +26,7 @@ const Default = "default"
 const Sweeper = ReservedPrefix + "sweeper"
 
 // ReservedPrefix begins the names under which Muster's own parts log in.
-const ReservedPrefix = "muster."
+const ReservedPrefix = password.BuiltInPrefix
 
 // Rights is a set of things that a user may do. A command or request needs one of them.
 type Rights uint16

@@ -162,7 +162,7 @@ func (f *Fleet) TryRepairAliases(group int) (err error) {
 // BackUpAndRestore takes a backup, and restores the fleet from it.
 func (f *Fleet) BackUpAndRestore() {
 	folder := f.EmptyDir()
-	f.MustRun("backup", "--to", folder)
+	f.MustRun("backup", "--to", folder, "--unencrypted")
 	plan := f.MustRun("restore", "--from", folder)
 	f.MustRun("restore", append([]string{"--from", folder}, strings.Fields(plan[strings.LastIndex(plan, "--confirm"):])[:2]...)...)
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/password"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/aliases"
 	"example.com/muster/internal/store/keyspace"
@@ -107,7 +108,7 @@ func (j RepairJob) repairUnderLock(ctx context.Context, progress func()) (failur
 	if err := j.Login(j.Config, &options); err != nil {
 		return err
 	}
-	if _, lacking := j.Config.Password(); options.Credentials != nil && lacking != nil {
+	if own, lacking := j.Config.Password(); options.Credentials != nil && (lacking != nil || options.TLS != nil && !password.IsKey(own)) {
 		login, err := j.Config.RepairLogin()
 		if err != nil {
 			return err

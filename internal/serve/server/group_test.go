@@ -164,12 +164,12 @@ type page struct {
 }
 
 func (g *group) get(slot int, path string) page {
-	return g.fetch("GET", "https://user:"+g.password+"@", slot, path, nil)
+	return g.fetch("GET", "https://default:"+g.password+"@", slot, path, nil)
 }
 
 func (g *group) post(slot int, path string, value any) page {
 	body, _ := json.Marshal(value)
-	return g.fetch("POST", "https://user:"+g.password+"@", slot, path, body)
+	return g.fetch("POST", "https://default:"+g.password+"@", slot, path, body)
 }
 
 func (g *group) survey(slot int) page {

@@ -28,6 +28,8 @@ spec:
                 - --keep={{.Options.BackupKeep}}
                 {{- range .Options.BackupRecipients}}
                 - {{quote (print "--recipient=" .)}}
+                {{- else}}
+                - --unencrypted
                 {{- end}}
               env:
                 - name: POD_NAME
