@@ -93,11 +93,14 @@ func (s *site) expectRestored(bulk int, versions []int64) {
 
 func (s *site) backUp(flags ...string) (folder string) {
 	folder = filepath.Join(s.EmptyDir(), "backup")
+	if !slices.Contains(flags, "--recipient") {
+		flags = append(flags, "--unencrypted")
+	}
 	s.MustRun("backup", append([]string{"--to", folder}, flags...)...)
 	return folder
 }
 
-var confirmFlag = regexp.MustCompile(`--confirm \w+`)
+var confirmFlag = regexp.MustCompile(`(--allow-unproved )?--confirm \w+`)
 
 // planRestore returns the arguments that carry out a restore.
 func (s *site) planRestore(folder string, flags ...string) []string {

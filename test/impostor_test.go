@@ -195,7 +195,7 @@ func keyOfGroup(group int) string {
 func TestAStolenCertificateIsNotAskedForABackup(t *testing.T) {
 	t.Parallel()
 	i := newImpostor(t)
-	i.MustRun("backup", "--to", i.EmptyDir())
+	i.MustRun("backup", "--to", i.EmptyDir(), "--unencrypted")
 	if posts := strings.Join(i.take(&i.posts), " "); strings.Contains(posts+" ", adminapi.BackupPath+" ") {
 		t.Errorf("the impostor was sent %s", posts)
 	}
@@ -204,7 +204,7 @@ func TestAStolenCertificateIsNotAskedForABackup(t *testing.T) {
 // restoreUntil takes a backup, and tries to restore it until the command fails with some words. It calls between after each try.
 func (i *impostor) restoreUntil(words string, between func(folder string)) {
 	folder := i.EmptyDir()
-	i.MustRun("backup", "--to", folder)
+	i.MustRun("backup", "--to", folder, "--unencrypted")
 	i.Await("the restore fails", func() error {
 		defer between(folder)
 		plan, _ := i.Run("restore", "--from", folder)

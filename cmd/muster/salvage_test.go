@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"filippo.io/age"
@@ -27,9 +28,21 @@ import (
 // recoverKeepingCopies confirms a plan that gives up nothing, and returns its text.
 func (f *movingFleet) recoverKeepingCopies(flags ...string) (plan string) {
 	f.Await("a plan is confirmed", func() (err error) {
-		if plan, err = f.Run("recover", flags...); err == nil {
-			_, err = f.Run("recover", append(flags, "--confirm", rig.PlanIn(plan))...)
+		plan, err = f.Run("recover", flags...)
+		if err != nil {
+			return err
 		}
+		confirm := slices.Concat(flags, []string{"--confirm", rig.PlanIn(plan)})
+		if strings.Contains(plan, "Unproved:") {
+			out, err := f.Run("recover", confirm...)
+			if err == nil {
+				f.t.Fatalf("an unproved salvage was loaded without the operator's word:\n%s", out)
+			} else if err := rig.Says(out, "may be forged", "--allow-unproved --confirm"); err != nil {
+				return err
+			}
+			confirm = append(confirm, "--allow-unproved")
+		}
+		_, err = f.Run("recover", confirm...)
 		return err
 	})
 	return plan

@@ -18,4 +18,4 @@
 
 **What is left.** `salvage --data` needs no fleet, so it cannot know the setting, and encrypts only if it is asked to.
 
-**Tests.** `TestARestoresPlanSaysIfNoOperatorOfTheFleetHasSignedTheBackup`, `TestAnOperatorMustChooseToLeaveAProtectedFleetsBackupUnencrypted`, `TestAnUnprovedSalvageNeedsTheOperatorsWord`.
+**Tests.** `TestARestoresPlanSaysIfNoOperatorOfTheFleetHasSignedTheBackup`, `TestAnOperatorMustChooseToLeaveAProtectedFleetsBackupUnencrypted`, `TestARollbackWithARebuiltWitnessKeepsAMovesSessions`.

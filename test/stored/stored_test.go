@@ -100,7 +100,7 @@ func restore(f *rig.Fleet, backup string) {
 	f.Await("the backup is restored", func() error {
 		plan, err := f.Run("restore", "--from", backup)
 		if id := regexp.MustCompile(`--confirm (\w+)`).FindStringSubmatch(plan); id != nil {
-			_, err = f.Run("restore", "--from", backup, "--confirm", id[1])
+			_, err = f.Run("restore", "--from", backup, "--confirm", id[1], "--allow-unproved")
 			return err
 		}
 		return fmt.Errorf("there is no plan: %s (%v)", plan, err)

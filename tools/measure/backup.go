@@ -76,7 +76,7 @@ func (c *restoreCmd) Run(l *lab) error {
 		fmt.Printf("%s: %.1f s\n", what, time.Since(began).Seconds())
 		return out
 	}
-	args := []string{"--from", first, "--identity", identity}
+	args := []string{"--from", first, "--identity", identity, "--allow-unproved"}
 	plan := regexp.MustCompile(`--confirm \w+`).FindString(timed("plan", "restore", args...))
 	timed("restore", "restore", append(args, strings.Fields(plan)...)...)
 	l.Must(os.RemoveAll(first))

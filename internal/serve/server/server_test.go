@@ -60,10 +60,10 @@ func TestOnlyProbesGetByWithoutTLSAndAPassword(t *testing.T) {
 		{"GET", "https://", "/readyz", http.StatusOK},
 		{"GET", "http://u:" + g.password + "@", "/v1/status", http.StatusForbidden},
 		{"GET", "https://", "/v1/status", http.StatusUnauthorized},
-		{"GET", "https://u:wrong@", "/metrics", http.StatusUnauthorized},
+		{"GET", "https://default:wrong@", "/metrics", http.StatusUnauthorized},
 		{"POST", "https://", "/v1/survey", http.StatusUnauthorized},
 		{"POST", "https://", "/v1/order", http.StatusUnauthorized},
-		{"GET", "https://u:" + g.password + "@", "/debug/pprof/", http.StatusNotFound},
+		{"GET", "https://default:" + g.password + "@", "/debug/pprof/", http.StatusNotFound},
 	} {
 		if got := g.fetch(c.method, c.prefix, 0, c.path, nil); got.code != c.want {
 			t.Errorf("%s %s%s: got %d %q, want %d", c.method, c.prefix, c.path, got.code, got.body, c.want)
