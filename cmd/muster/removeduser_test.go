@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -63,6 +64,17 @@ func TestAHostThatWasDownNeverAdmitsARemovedUser(t *testing.T) {
 	must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 	startDaemon(t, s.Fleet, "serve", "--dir", s.dir(host), "--group", "0", "--slot", "4")
 	await("CLUSTERDOWN")
+	trust, err := s.Config.DialTLS()
+	must(t, err)
+	web := http.Client{Transport: &http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}}
+	s.Await("the HTTP port tries no login either", func() error {
+		reply, err := web.Get("https://leaver:any@" + fleet.HTTPAddr(s.Config.Addr(0, 4)) + "/metrics")
+		if err != nil {
+			return err
+		}
+		reply.Body.Close()
+		return rig.Says(reply.Status, "503")
+	})
 	for _, other := range others {
 		s.start(other)
 	}

@@ -18,9 +18,9 @@
 | a voter that knows itself behind refuses everyone | a leader with a full system disk would shut out every new client |
 | a lease that any failed round ends | a flood of two HTTP ports would stop logins at a serving group |
 | the bundle's serial in the peers' messages | it needs a new feature level, and an unsigned number lets one stolen voter stop logins |
-| refusing `monitor` users too | status and metrics would go dark in the very outage that they are for |
+| refusing `monitor` users in every doubt, and not only the first | a group that lost its majority would lose its metrics too |
 
-**Cost.** Four TLS handshakes at a start, and one plain request every 5 to 10 s. A voter that has no majority no longer tells a client where other groups are. Voters need each other's HTTP ports. Seats and votes are untouched.
+**Cost.** Four TLS handshakes at a start, and one plain request every 5 to 10 s. A voter that has no majority no longer tells a client where other groups are, and if it has just started, gives a `monitor` user no metrics. Voters need each other's HTTP ports. Seats and votes are untouched.
 
 **What is left.** A running voter that was not offered a removal takes about ten seconds to learn of it. One that reached no majority of a group is not certain to hold there. Pods get their users from the kubelet, and are not checked.
 

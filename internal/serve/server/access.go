@@ -36,6 +36,9 @@ func (s *server) guard(private *http.ServeMux) http.Handler {
 		case s.lacksTLS(r):
 			http.Error(w, "this voter needs TLS: use https, and trust credentials/ca.pem from the fleet's folder",
 				http.StatusForbidden)
+		case callerOf(r).inDoubt:
+			http.Error(w, "this voter has yet to hear from a majority of its group, so it cannot tell whether that user has been removed: "+
+				"run `muster status` in the operator's folder, or a host's", http.StatusServiceUnavailable)
 		case user == nil:
 			auditRefusal(r, pattern)
 			w.Header().Set("WWW-Authenticate", `Basic realm="muster"`)
@@ -72,6 +75,7 @@ func (s *server) checkMayReadNames(r *http.Request) error {
 type caller struct {
 	user    *users.User // nil if the login is wrong or missing
 	claimed string      // the user that a wrong one named, if there is such a user
+	inDoubt bool        // the login was not tried, since the users may be old
 	audit   *audit.Log
 }
 
@@ -81,7 +85,10 @@ type callerKey struct{}
 // judged afresh, so a connection that is kept open outlives no user.
 func (s *server) authenticate(r *http.Request) *http.Request {
 	name, password, _ := r.BasicAuth()
-	c := caller{user: s.credentials.AuthenticateOn(r.TLS, fleet.Login{User: name, Password: password}, !connOf(r).mustLogIn), audit: s.audit}
+	c := caller{inDoubt: s.doubtsLogin(r), audit: s.audit}
+	if !c.inDoubt {
+		c.user = s.credentials.AuthenticateOn(r.TLS, fleet.Login{User: name, Password: password}, !connOf(r).mustLogIn)
+	}
 	if c.user == nil && password != "" {
 		c.claimed = s.credentials.Users().KnownName(name)
 	}

@@ -8,12 +8,14 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/store/bounded"
 )
 
@@ -39,6 +41,8 @@ const (
 type usersDoubt struct {
 	// ended is nil if there is no doubt. It is closed when that becomes so.
 	ended atomic.Pointer[chan struct{}]
+	// isFirst means that no doubt has ended since the voter started.
+	isFirst atomic.Bool
 	// wanted asks for a round.
 	wanted chan struct{}
 }
@@ -48,6 +52,7 @@ func (d *usersDoubt) lasts() bool { return d.ended.Load() != nil }
 func (d *usersDoubt) begin() { d.ended.CompareAndSwap(nil, new(make(chan struct{}))) }
 
 func (d *usersDoubt) end() {
+	d.isFirst.Store(false)
 	if ended := d.ended.Swap(nil); ended != nil {
 		close(*ended)
 	}
@@ -64,10 +69,22 @@ func (d *usersDoubt) await() {
 	}
 }
 
+// doubtsLogin reports whether the HTTP port must refuse a user. Only the first doubt counts there, or
+// a group that lost its majority would also lose its metrics.
+func (s *server) doubtsLogin(r *http.Request) bool {
+	name, _, given := r.BasicAuth()
+	if !given || strings.HasPrefix(name, users.ReservedPrefix) || !s.usersDoubt.isFirst.Load() {
+		return false
+	}
+	s.usersDoubt.await()
+	return s.usersDoubt.isFirst.Load()
+}
+
 // startCheckingUsers comes before the first client. Any folder but a host's is the source of its users, or is kept by Kubernetes.
 func (s *server) startCheckingUsers(ctx context.Context) {
 	if s.cfg.Fleet.JoinedAs() != "" {
 		s.usersDoubt.wanted = make(chan struct{}, 1)
+		s.usersDoubt.isFirst.Store(true)
 		s.usersDoubt.begin()
 		go s.checkUsers(ctx)
 	}
