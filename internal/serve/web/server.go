@@ -140,6 +140,9 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r.TLS = c.security
 	}
 	if !c.isOwners {
+		s.warnings.Do(func() {
+			s.Log.Warn("refused another user of this machine, since the port has no password", "address", s.Addr())
+		})
 		http.Error(w, "this port has no password, so it serves only the fleet's own user and root", http.StatusForbidden)
 		return
 	}
