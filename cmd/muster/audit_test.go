@@ -16,7 +16,7 @@ func TestOrdersAndRefusalsOverHTTPAreLoggedWithWhoMadeThem(t *testing.T) {
 	t.Parallel()
 	h := startHosts(t)
 	monitor := h.user("add", "prom", "--role", "monitor")
-	h.MustRun("backup", "--to", filepath.Join(h.Root, "backup"))
+	h.MustRun("backup", "--to", filepath.Join(h.Root, "backup"), "--unencrypted")
 	h.Await("a monitor is refused", func() error { return rig.Says(h.runAs("prom", monitor, "top"), "may not see") })
 	h.runAs("prom", "a-wrong-password", "status")
 

@@ -150,7 +150,8 @@ func TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword(t *testing.T) {
 	}{
 		{"GET", "watcher:" + watcher, "/metrics", http.StatusOK},
 		{"GET", "watcher:" + watcher, "/v1/status", http.StatusOK},
-		{"GET", "prometheus:" + h.clientOptions().Password, "/metrics", http.StatusOK},
+		{"GET", "default:" + h.clientOptions().Password, "/metrics", http.StatusOK},
+		{"GET", "prometheus:" + h.clientOptions().Password, "/metrics", http.StatusUnauthorized},
 		{"GET", "watcher:" + reader, "/metrics", http.StatusUnauthorized},
 		{"GET", "reader:" + reader, "/metrics", http.StatusForbidden},
 		{"POST", "watcher:" + watcher, "/v1/order", http.StatusForbidden},

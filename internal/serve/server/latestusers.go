@@ -190,13 +190,15 @@ func (s *server) learnUsersFrom(ctx context.Context, addr string) (slot int, _ e
 	return who.Slot, err
 }
 
-// fetchHead returns nil and no error if the other voter has the same bundle.
+// fetchHead returns nil and no error if the other voter has the same bundle. So it does if both have lost theirs,
+// which leaves the other knowing no host's key, since a fleet must restart from its unpacked files alone.
 func (s *server) fetchHead(ctx context.Context, conn *tls.Conn, addr string) (*bundle.Bundle, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+fleet.HTTPAddr(addr)+adminapi.BundleHeadPath, nil)
 	if err != nil {
 		return nil, err
 	}
-	if own := s.credentials.Bundle(); own != nil {
+	own := s.credentials.Bundle()
+	if own != nil {
 		request.Header.Set("If-None-Match", own.ID())
 	}
 	response, err := adminapi.SendAsFolder(conn, request, s.cfg.Fleet, "")
@@ -204,7 +206,7 @@ func (s *server) fetchHead(ctx context.Context, conn *tls.Conn, addr string) (*b
 		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusNotModified {
+	if response.StatusCode == http.StatusNotModified || own == nil && response.StatusCode == http.StatusForbidden {
 		return nil, nil
 	}
 	return bundle.ParseHead(bounded.NewReader(response.Body, longestHead))
