@@ -18,7 +18,7 @@ func TestOrdersAndRefusalsOverHTTPAreLoggedWithWhoMadeThem(t *testing.T) {
 	monitor := h.user("add", "prom", "--role", "monitor")
 	h.MustRun("backup", "--to", filepath.Join(h.Root, "backup"), "--unencrypted")
 	h.Await("a monitor is refused", func() error { return rig.Says(h.runAs("prom", monitor, "top"), "may not see") })
-	h.runAs("prom", "a-wrong-password", "status")
+	h.runAs("prom", "MUSTERWRONGWRONGWRONGWRONG", "status")
 
 	var logged string
 	h.Await("the logs have it all", func() error {
@@ -33,7 +33,7 @@ func TestOrdersAndRefusalsOverHTTPAreLoggedWithWhoMadeThem(t *testing.T) {
 	})
 	operators := string(require.File(t, filepath.Join(h.Config.Dir, "credentials", "operators.pem")))
 	wantText(t, operators, regexp.MustCompile(`event=order who="operator (\S+)"`).FindStringSubmatch(logged)[1])
-	if strings.Contains(logged, monitor) || strings.Contains(logged, "a-wrong-password") {
+	if strings.Contains(logged, monitor) || strings.Contains(logged, "MUSTERWRONGWRONGWRONGWRONG") {
 		t.Error("a password is in the logs")
 	}
 }

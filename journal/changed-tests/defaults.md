@@ -11,3 +11,4 @@ No second reader has checked these yet.
 | `TestAnOlderPasswordIsSentAndHashedAsBefore` | its successor demands that the password is not sent | it pinned [the bug](../bugs/musters-own-clients-sent-an-old-password.md). The hash is still checked |
 | tests that back up a fleet with TLS, or load an unproved file | they give `--unencrypted` or `--allow-unproved` | no assertion has changed |
 | `TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword` | the name `prometheus` with the default password must now get 401 | the same request as `default` must get 200 |
+| `TestOrdersAndRefusalsOverHTTPAreLoggedWithWhoMadeThem` | its wrong password has the form of a key | any other no longer reaches a voter. The failed login must still be logged |
