@@ -11,7 +11,7 @@ A voter makes any other log in. The three others have no password in that mode, 
 
 | trap | rule |
 |---|---|
-| A closed socket shows the user 0 | root's ID counts only while a process holds the socket |
+| A closed socket shows the user 0: at once on older kernels, and after some 40 ms on any | there root's ID does not count. The first version never counted it once a socket was closed, and so dropped all of 200 commands that root sent without awaiting a reply |
 | A lookup falls back to a listener on that port | only the states of an accepted connection count |
 | A caller resets, and an owner's connection takes its port | our own end must still be connected after the lookup |
 | A user namespace shows every outsider as 65534 | there that ID is never an owner |

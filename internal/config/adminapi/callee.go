@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/config/password"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/bounded"
 	"example.com/muster/internal/store/witness"
@@ -111,11 +110,7 @@ func (c *Caller) checkSeat(ctx context.Context, conn *tls.Conn, addr string, nam
 		if err != nil {
 			return err
 		}
-		proof, err := password.ToSend(login.User, login.Password, conn.ConnectionState())
-		if err != nil {
-			return err
-		}
-		request.SetBasicAuth(login.User, proof)
+		logInOn(conn, request, login)
 	}
 	if err := request.Write(conn); err != nil {
 		return err

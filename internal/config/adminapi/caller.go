@@ -129,10 +129,7 @@ func (c *Caller) do(
 		if err != nil {
 			return nil, err
 		}
-		request, err = WithLogin(request, login)
-		if err != nil {
-			return nil, err
-		}
+		request = WithLogin(request, login)
 	}
 	response, err := transport.RoundTrip(request)
 	if errors.Is(err, context.DeadlineExceeded) && c.Names.Known(host) == nil {
@@ -143,20 +140,23 @@ func (c *Caller) do(
 
 // WithLogin returns the request with a login. Under TLS that is a proof for whichever connection
 // the request gets: see package password.
-func WithLogin(request *http.Request, login fleet.Login) (*http.Request, error) {
+func WithLogin(request *http.Request, login fleet.Login) *http.Request {
 	if request.URL.Scheme != "https" {
 		request.SetBasicAuth(login.User, login.Password)
-		return request, nil
-	} else if err := password.Check(login.User, login.Password); err != nil {
-		return nil, err
+		return request
 	}
 	sign := func(got httptrace.GotConnInfo) {
 		if conn, ok := got.Conn.(*tls.Conn); ok {
-			proof, _ := password.ToSend(login.User, login.Password, conn.ConnectionState()) // it has been checked
-			request.SetBasicAuth(login.User, proof)
+			logInOn(conn, request, login)
 		}
 	}
-	return request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: sign})), nil
+	return request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: sign}))
+}
+
+// logInOn leaves out a password that must not be sent. The voter then refuses the login, and so is not taken to be down.
+func logInOn(conn *tls.Conn, request *http.Request, login fleet.Login) {
+	proof, _ := password.ToSend(login.User, login.Password, conn.ConnectionState())
+	request.SetBasicAuth(login.User, proof)
 }
 
 // Close drops the connections that are kept. The Caller can still be used.

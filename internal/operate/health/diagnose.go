@@ -175,9 +175,9 @@ func downProblem(c *admin.Client, g *admin.Group, p admin.Process) admin.Problem
 	problem := admin.Problem{What: fmt.Sprintf("slot %d is down: %s", p.Slot, p.Reason)}
 	if refusal, ok := errors.AsType[*admin.RefusedError](p.Err); ok {
 		problem.What = fmt.Sprintf("slot %d will not tell its status: %s", p.Slot, p.Reason)
-		problem.Advice = "Check MUSTER_USER and MUSTER_PASSWORD if you use them, and that it and this folder have the same fleet.toml and credentials."
+		problem.Advice = "Check MUSTER_USER and MUSTER_PASSWORD if you use them (over TLS a password must begin with MUSTER), and that it and this folder have the same fleet.toml and credentials."
 		problem.Many = admin.Remedy{What: "voters will not tell their status: " + refusal.Sentence,
-			Advice: "Check MUSTER_USER and MUSTER_PASSWORD if you use them, and that the voters and this folder have the same fleet.toml and credentials."}
+			Advice: "Check MUSTER_USER and MUSTER_PASSWORD if you use them (over TLS a password must begin with MUSTER), and that the voters and this folder have the same fleet.toml and credentials."}
 		return problem
 	}
 	if lacksAddress(p.Err) {

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,12 +33,12 @@ type question struct {
 
 type answer struct {
 	unix.NlMsghdr
-	_, State, _, _      uint8
+	_, State, Timer, _  uint8
 	_                   socketID
 	_, _, _, UID, Inode uint32
 }
 
-const loopbackInterface = 1
+const loopbackInterface, timeWaitTimer = 1, 3
 
 // askByNetlink looks up the socket with these addresses. Its cost does not depend on how many there are.
 func askByNetlink(own, peer netip.AddrPort) (end, error) {
@@ -71,7 +73,7 @@ func askByNetlink(own, peer netip.AddrPort) (end, error) {
 	if _, err := binary.Decode(text[:n], binary.NativeEndian, &a); err != nil || a.Type != unix.SOCK_DIAG_BY_FAMILY {
 		return end{}, errNoSocket
 	}
-	return end{state: a.State, uid: a.UID, held: a.Inode != 0}, nil
+	return end{state: a.State, uid: a.UID, held: a.Inode != 0, isRemnant: a.Timer == timeWaitTimer}, nil
 }
 
 // askByProc is askByNetlink for a kernel or a sandbox that has no sock_diag. It reads the list of every socket.
@@ -96,9 +98,9 @@ func findIn(path string, own, peer netip.AddrPort) (e end, _ error) {
 	addresses := ": " + procAddr(own) + " " + procAddr(peer) + " "
 	for lines := bufio.NewScanner(list); lines.Scan(); {
 		if _, rest, found := strings.Cut(lines.Text(), addresses); found {
-			var other, inode string
-			_, err := fmt.Sscanf(rest, "%x %s %s %s %d %s %s", &e.state, &other, &other, &other, &e.uid, &other, &inode)
-			e.held = inode != "0"
+			var other, timer, inode string
+			_, err := fmt.Sscanf(rest, "%x %s %s %s %d %s %s", &e.state, &other, &timer, &other, &e.uid, &other, &inode)
+			e.held, e.isRemnant = inode != "0", strings.HasPrefix(timer, "03:")
 			return e, err
 		}
 	}
@@ -111,3 +113,26 @@ func procAddr(a netip.AddrPort) (text string) {
 	}
 	return fmt.Sprintf("%s:%04X", text, a.Port())
 }
+
+// keepsOwners reports whether the kernel still shows who made a socket that has been closed. Older ones show root.
+// It finds out by closing a socket that is not root's.
+var keepsOwners = sync.OnceValue(func() bool {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return false
+	}
+	defer listener.Close()
+	conn, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		return false
+	}
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.Fchown(int(fd), 1, -1)                 // only root can, and only root needs to
+			_, _ = unix.Write(int(fd), make([]byte, 1<<20)) // nobody reads this, so the socket lingers
+		})
+	}
+	conn.Close()
+	closed, err := askByNetlink(addrOf(conn.LocalAddr()), addrOf(conn.RemoteAddr()))
+	return err == nil && !closed.held && closed.uid != 0
+})

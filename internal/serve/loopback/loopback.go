@@ -69,13 +69,15 @@ type end struct {
 	uid   uint32
 	// held means that a process still has the socket open.
 	held bool
+	// isRemnant means that the kernel has kept only its addresses, as it does soon after a close.
+	isRemnant bool
 }
 
 // ownerIsKnown is false for a listener, or a new attempt to connect, that has taken over the caller's port.
-// It is also false for root's ID on a socket that has been closed, since the kernel then shows that for anybody's.
+// It is also false for root's ID on a socket that has been closed, if the kernel would show that for anybody's.
 func (e end) ownerIsKnown() bool {
 	wasAccepted := e.state == unix.BPF_TCP_ESTABLISHED || e.state == unix.BPF_TCP_FIN_WAIT1 || e.state == unix.BPF_TCP_FIN_WAIT2
-	return wasAccepted && (e.held || e.uid != 0)
+	return wasAccepted && !e.isRemnant && (e.held || e.uid != 0 || keepsOwners())
 }
 
 // isConnected reports whether a socket still occupies its pair of addresses.

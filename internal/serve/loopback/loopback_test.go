@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -49,12 +50,38 @@ func TestTheKernelNamesWhoMadeTheCallersSocket(t *testing.T) {
 	}
 }
 
-func TestASocketThatHasBeenClosedDoesNotPassForRoots(t *testing.T) {
-	caller, accepted := connect(t, "127.0.0.1")
+// closeAs makes a caller a user's, if this process can, and closes it. With unread data it lingers.
+func closeAs(caller *net.TCPConn, uid, unread int) {
+	raw, _ := caller.SyscallConn()
+	raw.Control(func(fd uintptr) {
+		unix.Fchown(int(fd), uid, -1)
+		unix.Write(int(fd), make([]byte, unread))
+	})
 	caller.Close()
-	io.Copy(io.Discard, accepted)
-	if (Owners{0}).Made(accepted) {
-		t.Error("it is taken for root's")
+}
+
+func TestAnotherUsersClosedSocketDoesNotPassForRoots(t *testing.T) {
+	for _, unread := range []int{0, 1 << 20} {
+		caller, accepted := connect(t, "127.0.0.1")
+		own, peer := addrOf(caller.LocalAddr()), addrOf(caller.RemoteAddr())
+		closeAs(caller, 12345, unread)
+		for unread == 0 { // until only a remnant is left, which shows root
+			if found, err := askByNetlink(own, peer); err != nil || found.isRemnant {
+				break
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if (Owners{0}).Made(accepted) {
+			t.Errorf("with %d bytes unread, it is taken for root's", unread)
+		}
+	}
+}
+
+func TestAnOwnerThatHasSentItsCommandsAndGoneIsAdmittedIfTheKernelKnowsIt(t *testing.T) {
+	caller, accepted := connect(t, "127.0.0.1")
+	closeAs(caller, int(self[0]), 1<<20)
+	if got := self.Made(accepted); got != keepsOwners() {
+		t.Errorf("it is admitted: %v", got)
 	}
 }
 

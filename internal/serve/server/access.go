@@ -44,7 +44,8 @@ func (s *server) guard(private *http.ServeMux) http.Handler {
 			w.Header().Set("WWW-Authenticate", `Basic realm="muster"`)
 			http.Error(w, "this voter needs a user's name and password, as HTTP Basic: "+
 				"`muster user add NAME --role monitor` makes a user for status and metrics, "+
-				"and muster's commands take one from MUSTER_USER and MUSTER_PASSWORD", http.StatusUnauthorized)
+				"and muster's commands take one from MUSTER_USER and MUSTER_PASSWORD, "+
+				"but over TLS only a password that begins with MUSTER", http.StatusUnauthorized)
 		case !user.May(needed):
 			auditRefusal(r, pattern)
 			http.Error(w, "the user "+user.Name+" may not ask for this: status and metrics need the role monitor, "+

@@ -67,10 +67,7 @@ func (f *Fleet) metrics(ctx context.Context, addr string) (map[string]float64, e
 		return nil, err
 	}
 	if f.options.Password != "" {
-		request, err = adminapi.WithLogin(request, fleet.Login{User: f.options.Username, Password: f.options.Password})
-		if err != nil {
-			return nil, err
-		}
+		request = adminapi.WithLogin(request, fleet.Login{User: f.options.Username, Password: f.options.Password})
 	}
 	response, err := f.http.Do(request)
 	if err != nil {
