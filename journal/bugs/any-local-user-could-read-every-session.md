@@ -23,4 +23,7 @@ A Unix socket would need none of that, but stock cluster clients follow `MOVED` 
 **Cost.** 6 µs for each new connection on loopback, and nothing elsewhere. A program that closes its connection before it has been accepted may be refused, since nothing then says whose it was. It has had no reply.
 Other users' programs need a login, or an option.
 
+**Why that cannot be mended.** Take two runs, in which the owner and another user send the same bytes from the same port, close, and are accepted late. The kernel has by then replaced each caller's socket by a remnant with no user,
+and a TCP segment names none. So the server sees the same in both, and must refuse the second. Only a privileged packet filter could record the user earlier. Nobody else has checked this argument.
+
 **Tests.** `TestOnLoopbackOnlyTheFleetsOwnUserAndRootNeedNoPassword`, `TestAStrangerMustLogInWhereOthersNeedNot`, and those of the package.

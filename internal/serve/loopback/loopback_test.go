@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 )
 
@@ -60,16 +61,27 @@ func closeAs(caller *net.TCPConn, uid, unread int) {
 	caller.Close()
 }
 
+// awaitRemnant waits until the kernel has kept only the addresses of a socket that has been closed.
+func awaitRemnant(own, peer netip.AddrPort) {
+	for found, err := askByNetlink(own, peer); err == nil && !found.isRemnant; found, err = askByNetlink(own, peer) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestOpenBugAnOwnerThatHasLongHungUpIsTakenForAStranger(t *testing.T) {
+	caller, accepted := connect(t, "127.0.0.1")
+	caller.Close()
+	awaitRemnant(addrOf(caller.LocalAddr()), addrOf(caller.RemoteAddr()))
+	openbug.Shows(t, !self.Made(accepted), "it is refused")
+}
+
 func TestAnotherUsersClosedSocketDoesNotPassForRoots(t *testing.T) {
 	for _, unread := range []int{0, 1 << 20} {
 		caller, accepted := connect(t, "127.0.0.1")
 		own, peer := addrOf(caller.LocalAddr()), addrOf(caller.RemoteAddr())
 		closeAs(caller, 12345, unread)
-		for unread == 0 { // until only a remnant is left, which shows root
-			if found, err := askByNetlink(own, peer); err != nil || found.isRemnant {
-				break
-			}
-			time.Sleep(time.Millisecond)
+		if unread == 0 {
+			awaitRemnant(own, peer)
 		}
 		if (Owners{0}).Made(accepted) {
 			t.Errorf("with %d bytes unread, it is taken for root's", unread)
