@@ -103,3 +103,12 @@ func TestIDsCountForAsLongAsTheirRepliesAreKept(t *testing.T) {
 		t.Errorf("the counts are %d", got)
 	}
 }
+
+func TestOneUsersRevocationSparesAnothersToken(t *testing.T) {
+	f, smf, amf := twoWriters(t, 0)
+	f.backend.store.RaiseLevel(session.SparedTokensLevel)
+	earlier, revoked := f.expect(amf, "ALIAS.RESERVE amf:{a} amf:k", `^"`), f.expect(smf, "ALIAS.RESERVE smf:{a} smf:k", `^"`)
+	f.expect(smf, "SESSION.REVOKE smf:k smf:{a} "+revoked, `^"`)
+	f.expect(smf, "SESSION.CREATE smf:k smf v ALIAS smf:{a} "+revoked, "^-REVOKED")
+	f.expect(amf, "SESSION.CREATE amf:k amf v ALIAS amf:{a} "+earlier, `^\[`)
+}

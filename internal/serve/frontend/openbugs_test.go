@@ -17,16 +17,6 @@ func TestOpenBugAVotersKeysBlockTheNewAliasesOfItsGroup(t *testing.T) {
 	openbug.Shows(t, strings.HasPrefix(got, "-REVOKED"), "a fresh token gets %s", got)
 }
 
-func TestOpenBugOneUsersRevocationRefusesAnothersToken(t *testing.T) {
-	f := newTenancy(t, true)
-	f.setUsers(user("smf", "write", "smf:"), user("amf", "write", "amf:"))
-	smf, amf := f.logIn("smf"), f.logIn("amf")
-	earlier := f.expect(amf, "ALIAS.RESERVE amf:{a} amf:k", `^"`)
-	f.expect(smf, "SESSION.REVOKE smf:k smf:{a} "+f.expect(smf, "ALIAS.RESERVE smf:{a} smf:k", `^"`), `^"`)
-	got := f.expect(amf, "SESSION.CREATE amf:k amf v ALIAS amf:{a} "+earlier, "")
-	openbug.Shows(t, strings.Contains(got, "REVOKED"), "the other user gets %s", got)
-}
-
 func TestOpenBugALeaderThatNoOtherGroupAnswersCannotTellACutFromAnOutage(t *testing.T) {
 	s, b := loneLeader()
 	openbug.Shows(t, strings.Contains(string(askForMap(s).out), "CLUSTERDOWN"), "a new client gets no map, though the others may only be down")

@@ -25,7 +25,7 @@ import "math"
 // Revocations of real tokens are never forgotten, yet take bounded memory. One group gives out
 // all the tokens of a hash slot in rising order, so it is enough to keep the
 // greatest revoked token of each hash slot. The price is that an older token for
-// another alias of that hash slot is refused too, and its writer must reserve again.
+// another alias of that hash slot is refused too, and its writer must reserve again. revocations.go softens that.
 
 func (s *Store) reserve(op *Op, res *Result) Status {
 	e := lookUp(&s.reservations, op.Key)
@@ -54,7 +54,7 @@ func (s *Store) admitsAliases(op *Op, carried Labels) Status {
 				return status
 			}
 		case l.Inherited && passed:
-		case l.Inherited, l.Token <= s.revoked[l.Slot]:
+		case l.Inherited, s.isRevoked(l):
 			return Revoked
 		case passed, s.hasHeir(op.Key, l.Name):
 			return Taken
@@ -69,7 +69,7 @@ func (s *Store) revoke(op *Op, res *Result) Status {
 		if e.labels.Has(l) || s.hasHeir(op.Key, l.Name) {
 			return Exists
 		}
-		s.raiseRevoked(l.Slot, l.Token)
+		s.revokeToken(l)
 		res.Key, res.Version = l.Name, l.Token
 	}
 	return OK
@@ -88,6 +88,7 @@ func (s *Store) setRevoked(slot uint16, floor uint64) {
 		s.revoked = map[uint16]uint64{}
 	}
 	s.revoked[slot] = floor
+	delete(s.revocations.settled, slot)
 }
 
 func (s *Store) release(op *Op, res *Result) Status {

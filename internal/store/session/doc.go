@@ -22,6 +22,7 @@
 //	horizon.go                  the births of forgotten IDs, by which a late repeat is refused
 //	held.go                     the births that wrong clocks have left in the future
 //	alias.go                    secondary keys that are unique across groups
+//	revocations.go              keeping one alias's revocation from refusing the tokens of others
 //	claims.go                   finding those that seem to be unused
 //	lookup.go                   aliases by which one group lists the sessions that have a tag's value
 //	pool.go, poolvalues.go      pools, whose values are aliases; poolindex.go and numberset.go find a free one

@@ -123,6 +123,11 @@ func (l *Loader) item(d *decoder) error {
 		l.last, s.lostConsumers = itemEvent, parseLostConsumers(d.Number(), d.Bytes())
 		l.items++
 		return nil
+	case item == itemRevocations && l.items > 0 && l.last <= itemEvent && s.level >= SparedTokensLevel && s.revocations.isEmpty():
+		l.last = itemEvent
+		l.items++
+		s.revocations.load(d)
+		return nil
 	case item == itemHorizon && l.items > 0 && l.last <= itemEvent && !s.horizon.kept:
 		l.last = itemEvent
 		l.items++

@@ -58,7 +58,7 @@ func (s *Store) makeReservations(key []byte, version uint64) {
 	for _, alias := range s.reserving {
 		e := lookUp(&s.reservations, alias)
 		if e.found && !bytes.Equal(e.value, key) {
-			s.raiseRevoked(uint16(keyspace.HashSlot(alias)), e.version)
+			s.revokeToken(Label{Name: alias, Slot: uint16(keyspace.HashSlot(alias)), Token: e.version})
 		}
 		e.value, e.version, e.fence = key, version, version
 		s.store(&s.reservations, &e)

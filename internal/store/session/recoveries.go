@@ -275,7 +275,7 @@ func (s *Store) revokeMany(op *Op, _ *Result) Status {
 			if inPlaceOf == 0 {
 				s.raiseRevoked(uint16(hashSlot), token)
 			} else if s.revoked[uint16(hashSlot)] == inPlaceOf {
-				s.revoked[uint16(hashSlot)] = token
+				s.setRevoked(uint16(hashSlot), token)
 			}
 		}
 	}

@@ -27,7 +27,8 @@ type Store struct {
 
 	reservations table
 	revoked      map[uint16]uint64 // by hash slot of alias, the greatest token revoked here
-	feed         feed              // of expiries, for the consumers that have no selection
+	revocations  revocations
+	feed         feed // of expiries, for the consumers that have no selection
 	selective    selective
 	fenced       fencedOwners
 	absences     absences

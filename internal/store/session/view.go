@@ -70,6 +70,7 @@ const (
 	itemRestoreNumber     = 29
 	itemHeldBirths        = 30
 	itemHeldReply         = 31
+	itemRevocations       = 32
 	itemRecords           = 40
 	itemUntoldConsumer    = 41 // only in parcels
 	itemLostConsumers     = 42
@@ -169,6 +170,9 @@ func (s *Store) View() *View {
 	}
 	if l := s.lostConsumers; l.arrivals > 0 || !l.isEmpty() {
 		head, items = l.appendTo(cut(head)), items+1
+	}
+	if !s.revocations.isEmpty() {
+		head, items = s.revocations.appendTo(cut(head)), items+1
 	}
 	if s.horizon.kept {
 		head, items = s.horizon.appendTo(cut(head)), items+1

@@ -1,0 +1,62 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+)
+
+func tokenOf(alias string, token uint64) Label {
+	return Label{Kind: Alias, Name: []byte(alias), Slot: 7, Token: token}
+}
+
+func revokeOp(alias string, token uint64) Op {
+	return Op{Kind: Revoke, Key: []byte("b"), Labels: Labels{}.Append(tokenOf(alias, token))}
+}
+
+// expectTokens has what a write with each of an alias's tokens gets.
+func expectTokens(t *testing.T, s *Store, alias string, want map[uint64]Status) {
+	t.Helper()
+	for token, status := range want {
+		expectStatus(t, reload(t, s), &Op{Kind: Create, Key: []byte("b"), Labels: Labels{}.Append(tokenOf(alias, token))}, status)
+	}
+}
+
+func TestARevocationSparesOtherAliasesUntilManyHaveFollowed(t *testing.T) {
+	s := New()
+	s.RaiseLevel(SparedTokensLevel - 1)
+	do(s, revokeOp("early", 10))
+	s.RaiseLevel(SparedTokensLevel)
+	do(s, revokeOp("a", 20))
+	do(s, revokeOp("a", 15))
+	for range recentRevocations {
+		do(s, revokeOp("repeated", 30))
+	}
+	for i := range recentRevocations - 2 {
+		do(s, revokeOp(fmt.Sprint(i), 40))
+	}
+	expectTokens(t, s, "a", map[uint64]Status{11: Revoked, 20: Revoked, 21: OK})
+	expectTokens(t, s, "other", map[uint64]Status{10: Revoked, 11: OK})
+
+	s = reload(t, s)
+	do(s, revokeOp("a", 25))
+	expectTokens(t, s, "a", map[uint64]Status{25: Revoked, 26: OK})
+	expectTokens(t, s, "other", map[uint64]Status{20: Revoked, 21: OK})
+	do(s, revokeOp("one more", 50))
+	expectTokens(t, s, "repeated", map[uint64]Status{30: Revoked, 31: OK})
+	if rs := &s.revocations; rs.recent.len != recentRevocations || len(rs.latest) != recentRevocations {
+		t.Errorf("%d revocations are kept, of %d aliases", rs.recent.len, len(rs.latest))
+	}
+}
+
+func TestARepairOrAMoveSparesNoToken(t *testing.T) {
+	s, target, m := newestStore(), newestStore(), lowerHalf()
+	do(s, revokeOp("a", 20))
+	do(s, *FloorsOp([]Floor{{First: 7, Last: 7, Token: 15}}))
+	do(s, revokeOp("b", 30))
+	expectTokens(t, s, "other", map[uint64]Status{15: Revoked, 21: OK})
+
+	do(target, revokeOp("c", 5))
+	do(s, *MoveOp(Freeze, m))
+	deliver(t, m, &s, &target, func(**Store) {})
+	expectTokens(t, target, "b", map[uint64]Status{30: Revoked, 31: OK})
+}
