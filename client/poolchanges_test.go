@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -98,6 +99,10 @@ func TestANewPoolIsRefusedTheAddressesThatAnotherHasLeftReserved(t *testing.T) {
 	for i := range 8 { // in any group
 		if err := c.Pool(fmt.Sprint(name, i)).Create(ctx, address(1), address(4), 0); !errors.Is(err, client.ErrRejected) {
 			t.Fatalf("a pool with %s gives %v", taken.Value, err)
+		}
+		unchecked := bytes.Fields(fmt.Appendf(nil, "POOL.CREATE %s%d %s %s", name, i, address(1), address(4)))
+		if reply := must(c.Raw().Write(ctx, unchecked)); !bytes.Contains(reply, []byte("still reserved")) {
+			t.Fatalf("a voter answers %q", reply)
 		}
 	}
 	require.NoError(t, c.Pool(name+"rest").Create(ctx, address(2), address(4), 0))

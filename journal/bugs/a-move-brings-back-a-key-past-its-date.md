@@ -14,7 +14,7 @@
 A cached count would not do, since each timer that fires changes it.
 
 **The count that replaced it.** A census has each such session in one of two heaps: by its date until that is seen to have passed, and then by its TTL. The count leaves out the second heap, less those whose TTL has passed too.
-Each entry moves 2,048 across, and each date as many again. Until none is due, `DBSIZE` gets `TRYAGAIN`. That costs 24 bytes for each key that has a date.
+Each entry moves 2,048 across, and each date as many again. Until none is due, `DBSIZE` waits: 0.9 s for 400,000 keys on real processes. It gets an error if it was in flight already, or its connection is unordered. That costs 24 bytes for each key that has a date.
 
 | option | why not |
 |---|---|

@@ -28,6 +28,14 @@ The Go client and the proxy now ask every group for `POOL.STRAYS` before they cr
 | refuse `DEL` of a pool that has reservations | that is the documented way to change one |
 | count integers too | pools of TEIDs and of SEIDs rightly share a range, and deleting one would block the other |
 
-That leaves integers, and programs that send `POOL.CREATE` straight to a voter. It costs every group's answer for a new pool. Two overlapping pools that are both deleted keep each other from being created again until their sessions end.
+It costs every group's answer for a new pool. Two overlapping pools that are both deleted keep each other from being created again until their sessions end.
 
-**Tests.** `client.TestANewPoolIsRefusedTheAddressesThatAnotherHasLeftReserved`, `session.TestOnlyAPoolsPresentValuesCanBeReserved`, `session.TestAValueThatItsPoolHasLostIsNotRenewed`, `client.TestReadyValuesEndWithTheirPool`.
+**Programs that send `POOL.CREATE` straight to a voter** made no check. The leader now makes it for them, in a `MULTI` too. It reads no further on that connection, waits for its earlier commands, and asks every group over links like its sweeper's.
+That is before the command is proposed, so no replica waits. On real processes with TLS it took about 10 ms for three groups, and 3 s to refuse while one was down.
+The Go client's own check stays, since it can wait for a group without holding up its other calls.
+
+**Integers are left, and no fix is possible.** Take a pool `a` of 1 to 9 which is deleted while a session has its 1, and then a new pool `b` of 1 to 9. In one run both hold TEIDs, and `b` must be refused. In another `b` holds SEIDs, and
+release 7 documents it as right. The commands are the same, since a pool's name is all that says what its numbers are. Refusing both would let any function's deleted pool of small numbers keep every other function from starting.
+And no refusal could make numbers unique across pools, because `b` may as well be created a moment before `a` is deleted. What the store does promise is that no two sessions have one value of one pool.
+
+**Tests.** `client.TestANewPoolIsRefusedTheAddressesThatAnotherHasLeftReserved`, `frontend.TestANewPoolOfAddressesWaitsForEveryGroupsStrays`, `session.TestOnlyAPoolsPresentValuesCanBeReserved`, `session.TestAValueThatItsPoolHasLostIsNotRenewed`, `client.TestReadyValuesEndWithTheirPool`.

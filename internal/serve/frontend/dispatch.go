@@ -65,6 +65,9 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 		result = c.forward(cmd, call)
 	}
 
+	if result != postponed {
+		c.wait.forCensus, c.wait.forRanges = false, nil
+	}
 	if call.Failure != "" {
 		c.reply().Mistake(known, call)
 		c.auditFailure(cmd, call.Failure)
@@ -92,9 +95,19 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if call.Failure != "" {
 		return answered
 	}
-	if cmd.Kind == session.Acknowledge {
+	switch cmd.Kind {
+	case session.Acknowledge:
 		if result, held := c.holdAcknowledgement(); held {
 			return result
+		}
+	case session.Count:
+		c.wait.forCensus = !c.order.unordered
+		if c.awaitsCensus() {
+			return postponed
+		}
+	case session.CreatePool:
+		if c.holdForRanges(&call.Op) {
+			return postponed
 		}
 	}
 	if cmd.Traits&resp.Notifies != 0 && c.mayWaitAtOnce() {
@@ -125,7 +138,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if s.logsRefusalOf(call) {
 		call.Revoke()
 	}
-	if refusal := cmp.Or(c.judgeID(call), c.judgePlace(&call.Op), s.judgeDate(call)); refusal != "" {
+	if refusal := cmp.Or(c.judgeID(call), c.judgePlace(&call.Op), s.judgeDate(call), c.judgeRanges()); refusal != "" {
 		call.Unproven = refusal
 	}
 	relay := c.chooseRelay(cmd, &call.Op)

@@ -91,3 +91,12 @@ func (s *Service) endRefused() {
 	}
 	clear(s.refused)
 }
+
+// passingFailure invites a client to send a command again only if its place does not matter.
+// The connection's later commands, and the rest of a transaction, are applied without it.
+func passingFailure(isIndependent bool, why resp.Failure) resp.Failure {
+	if isIndependent {
+		return "TRYAGAIN " + why
+	}
+	return "ERR " + why
+}

@@ -74,11 +74,11 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	case res.Status == session.Revoked && a.command.Kind != session.Atomic: // as any write of a transaction can be
 		giveUp(resp.Revoked())
 	case res.Status == session.Uncounted:
-		giveUp("TRYAGAIN many keys have just passed their date, and are still being counted")
+		giveUp(passingFailure(a.unordered && !a.queued, stillCounting))
 	case res.Status == session.OldCursor:
 		giveUp(resp.OldCursor)
 	case res.Status == session.AliasesClosed:
-		giveUp(a.aliasesClosedFailure())
+		giveUp(passingFailure(a.unordered && !a.queued, aliasesClosed))
 	case res.Status == session.NotPerformed && a.unproven != nil:
 		giveUp(*a.unproven)
 	case res.Status == session.NotPerformed && a.heavy:

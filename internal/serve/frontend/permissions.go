@@ -72,13 +72,13 @@ var permissions = []struct {
 
 	{permission{users.Read, oneKey}, "POOL.INFO"},
 	{permission{users.Write, oneKey}, "POOL.CREATE"},
-	{permission{users.Read, oneKey}, "POOL.STRAYS"},             // it counts every user's
 	{permission{users.Write, oneKey | keyAsValue}, "POOL.TAKE"}, // its aliases begin with its name
 
 	// The voters' sweepers send these too.
 	{permission{users.Read | users.SweepAliases, oneKey | filtered}, "ALIAS.GET"},
 	{permission{users.Read | users.SweepAliases, filtered}, "ALIAS.SCAN"},
 	{permission{users.Read | users.CheckAliases, oneKey}, "SESSION.CARRIES"},
+	{permission{users.Read | users.CheckAliases, oneKey}, "POOL.STRAYS"}, // it counts every user's
 	{permission{users.CheckAliases, noKeys}, "ALIAS.CARRIED ALIAS.CHECK POOL.CARRIED"},
 	{permission{users.Write | users.CheckAliases, oneKey}, "SESSION.REVOKE"},
 	{permission{users.Write | users.SweepAliases, oneKey}, "ALIAS.RELEASE"},

@@ -37,6 +37,8 @@ type wait struct {
 	forMapUntil time.Duration
 	// forGrowth, unless zero, is the total of the growth in flight that it waits to see change. See growth.go.
 	forGrowth int64
+	forCensus bool        // see census.go
+	forRanges *rangeCheck // see strays.go
 }
 
 // Readable tells c that input has arrived.
@@ -62,7 +64,7 @@ func (c *Conn) read() {
 // mayRead reports whether c may go on to its next command, whatever that is.
 func (c *Conn) mayRead() bool {
 	return c.hasTime() && !c.service.awaitsMemory() && c.watches.awaited == nil && !c.awaitsVerdicts() && !c.awaitsMap() && !c.awaitsWrites() &&
-		!c.awaitsGrowth() && (c.unread() < maxUnread || c.deadlock.found)
+		!c.awaitsGrowth() && !c.awaitsCensus() && !c.awaitsRanges() && (c.unread() < maxUnread || c.deadlock.found)
 }
 
 // pause stops c's input until ResumeWaiting finds that it has room.

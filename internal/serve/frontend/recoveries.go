@@ -16,15 +16,6 @@ import (
 
 const aliasesClosed = "this group's aliases await the repair that follows a recovery: see `muster status`"
 
-// aliasesClosedFailure invites a client to send the command again only if its place does not matter.
-// The connection's later commands, and the rest of a transaction, are applied without it.
-func (a *pending) aliasesClosedFailure() resp.Failure {
-	if a.unordered && !a.queued {
-		return "TRYAGAIN " + aliasesClosed
-	}
-	return "ERR " + aliasesClosed
-}
-
 // beginRepair answers CLIENT REPAIR.
 func (c *Conn) beginRepair(call *resp.Call) {
 	if !c.user.May(users.Unlisted) {
@@ -35,8 +26,9 @@ func (c *Conn) beginRepair(call *resp.Call) {
 }
 
 // passIfRepairing lets the repair's op into a group that is closed, and in any group its update past an owner's fence, and its reservation past a pool's checks.
+// Its revocation spares no older token.
 func (c *Conn) passIfRepairing(op *session.Op) {
-	if c.repairs && (op.Kind == session.Update || op.Kind == session.Reserve && session.HasPoolMark(op.Key) || c.service.cfg.Backend.Sessions().AliasesAreClosed()) {
+	if c.repairs && (op.Kind == session.Update || op.Kind == session.Revoke || op.Kind == session.Reserve && session.HasPoolMark(op.Key) || c.service.cfg.Backend.Sessions().AliasesAreClosed()) {
 		op.Flags |= session.Repairs
 	}
 }

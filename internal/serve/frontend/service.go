@@ -116,6 +116,8 @@ type Config struct {
 	DoubtsUsers func() bool
 	// GroupOfProof returns the group that has signed a sweeper's proof.
 	GroupOfProof func(proof string) (group int, _ error)
+	// CountStrays, if set, asks every group for the strays in the ranges of some new pools. It later calls done on the voter's thread.
+	CountStrays func(ranges []session.PoolRange, done func(strays int, err error))
 	// NeedTLS says that clients connect with TLS.
 	NeedTLS bool
 	// NeedPassword says that a client must log in. Otherwise it begins as the default user.

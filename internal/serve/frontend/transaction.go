@@ -236,6 +236,9 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 			return result
 		}
 	}
+	if c.holdForRanges(t.newPools()...) {
+		return postponed
+	}
 	admission := c.admit(exec, weight)
 	if s.sampling.Load() > 0 {
 		c.sampleTransaction(admission)
@@ -246,7 +249,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
 	// So it is with a bad ID or token, whose refusal each then gets.
-	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t), c.judgePlaces(t), s.guardIDs(t, &guard), t.badDate)
+	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t), c.judgePlaces(t), s.guardIDs(t, &guard), t.badDate, c.judgeRanges())
 	perform, writes, recalls := refusal == "", 0, 0
 	for _, q := range t.queue {
 		if q.call != nil && q.call.Op.Kind.Writes() {

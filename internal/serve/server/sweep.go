@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"sync"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/redact"
@@ -12,13 +13,26 @@ import (
 )
 
 // sweep reclaims unused aliases whenever this voter leads, until ctx ends.
-func (s *server) sweep(ctx context.Context) {
-	sweeper.Run(ctx, sweeper.Config{
+func (s *server) sweep(ctx context.Context) { sweeper.Run(ctx, s.sweeperConfig(ctx)) }
+
+// strayCounter returns [frontend.Config.CountStrays].
+func (s *server) strayCounter() func([]session.PoolRange, func(int, error)) {
+	counter := sync.OnceValue(func() *sweeper.StrayCounter { return sweeper.NewStrayCounter(s.sweeperConfig(context.Background())) })
+	return func(ranges []session.PoolRange, done func(int, error)) {
+		go func() {
+			strays, err := counter().Count(context.Background(), ranges)
+			s.loop.Post(func() { done(strays, err) })
+		}()
+	}
+}
+
+func (s *server) sweeperConfig(ctx context.Context) sweeper.Config {
+	return sweeper.Config{
 		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, OwnLogin: s.sweeperLogin, Names: s.names, Log: redact.Logger(s.log),
 		Reservations: func() ([]int, uint64) { return s.reservations(ctx) }, Leads: s.elected,
 		Store: func(read func(*session.Store, bool)) bool { return s.readStore(ctx, read) },
 		Proof: func(group int) string { return courier.Sender(s.cfg.Group, group, s.credentials.GroupKey()) },
-	})
+	}
 }
 
 // readStore is [sweeper.Config.Store]. After ctx has ended, read may yet be called.

@@ -69,7 +69,11 @@ func (s *Store) revoke(op *Op, res *Result) Status {
 		if e.labels.Has(l) || s.hasHeir(op.Key, l.Name) {
 			return Exists
 		}
-		s.revokeToken(l)
+		if op.Flags&Repairs != 0 { // which means to revoke all the older tokens of that hash slot
+			s.raiseRevoked(l.Slot, l.Token)
+		} else {
+			s.revokeToken(l)
+		}
 		res.Key, res.Version = l.Name, l.Token
 	}
 	return OK

@@ -30,10 +30,11 @@ func (c *census) set(p row, date time.Duration) {
 
 func (c *census) len() int { return c.awaited.len() + c.noted.len() }
 
-func (s *Store) censusIsBehind() bool { return s.census.awaited.anyDue(s.timers.owedUpTo) }
+// CensusIsBehind reports whether a Count would now end with Uncounted.
+func (s *Store) CensusIsBehind() bool { return s.census.awaited.anyDue(s.timers.owedUpTo) }
 
 func (s *Store) takeCensus(limit int) {
-	for ; limit > 0 && s.censusIsBehind(); limit-- {
+	for ; limit > 0 && s.CensusIsBehind(); limit-- {
 		p := s.census.awaited.first().row
 		s.census.awaited.set(p, 0)
 		s.census.noted.set(p, cmp.Or(deadlineOf(s.sessions.at(p)), never))
@@ -46,7 +47,7 @@ func (s *Store) liveSessions() int {
 }
 
 func (s *Store) count(_ *Op, res *Result) Status {
-	if s.censusIsBehind() {
+	if s.CensusIsBehind() {
 		return Uncounted
 	}
 	res.N = int64(s.liveSessions())

@@ -20,7 +20,7 @@ func TestOpenBugAValuesFirstKeyGetsItBackFromItsHeirBeforeTheQuarantine(t *testi
 	openbug.Shows(t, do(s, Op{Kind: Create, Key: first, Labels: carrying(alias, token)}).Status == OK, "the value goes from %s to %s with no quarantine", heir, first)
 }
 
-// Only the Go client and the proxy ask for strays, and integers do not count.
+// Integers do not count as strays.
 func TestOpenBugASecondPoolGivesAValueThatWasTakenBeforeTheFirstChanged(t *testing.T) {
 	s := withPool(t, "p", "1", "1", 0)
 	s.RaiseLevel(NewestLevel)

@@ -54,6 +54,10 @@ func TestARepairOrAMoveSparesNoToken(t *testing.T) {
 	do(s, *FloorsOp([]Floor{{First: 7, Last: 7, Token: 15}}))
 	do(s, revokeOp("b", 30))
 	expectTokens(t, s, "other", map[uint64]Status{15: Revoked, 21: OK})
+	repair := revokeOp("marker", 25)
+	repair.Flags = Repairs
+	do(s, repair)
+	expectTokens(t, s, "other", map[uint64]Status{25: Revoked, 31: OK})
 
 	do(target, revokeOp("c", 5))
 	do(s, *MoveOp(Freeze, m))

@@ -1,13 +1,25 @@
 package session
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A pool that is changed or deleted leaves its values reserved for as long as sessions carry them, or can still add them. These are
-// its strays, and it can gain no more. A new pool would give them out again, so clients ask every group for them before they create one.
+// its strays, and it can gain no more. A new pool would give them out again, so a leader asks every group for them before it creates one.
 // Only addresses count, since numbers of different kinds share their ranges.
 
 // CountStrays counts those of other pools in a range: Key (the new pool) Value (from DefinePool) -> N.
 const CountStrays Kind = 97
+
+// A PoolRange has the arguments of POOL.STRAYS.
+type PoolRange struct{ Pool, First, Last []byte }
+
+// PoolRange returns that of a CreatePool op, in memory of its own.
+func (op *Op) PoolRange() (_ PoolRange, isOfAddresses bool) {
+	d := definitionOf(op.Value)
+	return PoolRange{slices.Clone(op.Key), d.form.appendValue(nil, d.first), d.form.appendValue(nil, d.last)}, d.form.family != integers
+}
 
 func (s *Store) countStrays(op *Op, res *Result) Status {
 	if s.level < CheckedValuesLevel || !isDefinition(op.Value) {
