@@ -10,7 +10,7 @@ Where no attempt is named, these are arguments, which nobody else has checked.
 
 **A voter that returns with less memory than its store.** It reproduced: under 256 MiB, with a store of 300 MB, the kernel killed it. Every voter holds the whole store, so no code can make it serve.
 
-**One user's timers.** On a busy machine, a lone writer's median was 2 ms, then 30 ms beside 19,000 sessions at `EVERY 10`, and 23 ms beside 200,000. So the bound for each entry does limit the harm. We tried a sixteenth of `timerWork`, and the medians were under 3 ms. But each entry then fires a sixteenth as many timers, whoever set them, and absolute expiries are among them. It would make a slow write into a late expiry, so it was undone. Each figure is from one run.
+**One user's timers.** On a busy machine, a lone writer's median was 2 ms, then 30 ms beside 19,000 sessions at `EVERY 10`, and 23 ms beside 200,000. So the bound for each entry does limit the harm. We tried a sixteenth of `timerWork`, and the medians were under 3 ms. But each entry then fires a sixteenth as many timers, whoever set them, and absolute expiries are among them. It would make a slow write into a late expiry, so it was undone. Each figure is from one run. It has been [fixed since](bugs/rapid-timers-held-up-other-users.md).
 
 **One order of `Muster-Serial` for a resource.** Two subscriptions hear of changes 1 and 2, and the first one's notice of 1 is held up in the network. Whatever their serials are, the rule holds only if nothing later is sent until that notice is answered. Then one dead callback stops every other subscriber, which is also promised not to happen. So the rule is for each subscription. One chain for each resource was tried: a healthy subscriber then heard nothing while another was down, and `TestAFailingCallbackDelaysNoOtherAndKeepsItsOrder` failed. One chain for each host would not do either, since one function may have callbacks on several hosts, and one host may serve several functions.
 

@@ -148,7 +148,7 @@ func (s *Store) NextExpiry() (time.Duration, bool) {
 func (s *Store) nextExpiry() (time.Duration, bool) {
 	next := &s.deadlines
 	if next.len() == 0 || s.timers.relative.anyDue(next.first().at) {
-		next = &s.timers.relative
+		next = s.timers.relative.next()
 	}
 	switch {
 	case s.restoration.Closed:

@@ -34,6 +34,7 @@
 //	event.go, selective.go      the kinds of event, and consumers that choose among them
 //	loss.go                     telling consumers of a restore or a recovery
 //	timers.go, owners.go        timers, and fencing a whole owner; bequeathed.go keeps it from its heirs' sessions
+//	rapid.go                    keeping timers that repeat rapidly from holding up the others
 //	pacing.go                   keeping a take-over from outrunning its consumers
 //	instants.go                 TTLs that end at a date, and the time that a session has left; census.go counts those past it
 //	eventitems.go               all those in snapshots, parcels and backups

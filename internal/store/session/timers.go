@@ -128,7 +128,7 @@ func (ls Labels) retimed(convert func(time.Duration) time.Duration) Labels {
 
 // timers has each session's earliest timer on each clock. Those follow from the records.
 type timers struct {
-	relative, absolute deadlines
+	relative, absolute clock
 	// owedUpTo is the latest date that has been logged, if it left some timers to fire, and otherwise zero. See instants.go.
 	owedUpTo time.Duration
 }
@@ -136,14 +136,14 @@ type timers struct {
 // indexTimers must follow every change of a row's labels.
 func (s *Store) indexTimers(p row, labels Labels) {
 	t := &s.timers
-	var relative, absolute time.Duration
+	var relative, absolute timing
 	if labels.hasTimers() {
 		s.useEvents()
 		for l := range labels.All() {
 			if sc, ok := l.Schedule(); ok && sc.Absolute {
-				absolute = min(cmp.Or(absolute, sc.Due), sc.Due)
+				absolute.add(sc)
 			} else if ok {
-				relative = min(cmp.Or(relative, sc.Due), sc.Due)
+				relative.add(sc)
 			}
 		}
 	} else if t.len() == 0 {
@@ -151,7 +151,7 @@ func (s *Store) indexTimers(p row, labels Labels) {
 	}
 	t.relative.set(p, relative)
 	t.absolute.set(p, absolute)
-	if absolute != 0 || s.census.len() > 0 {
+	if absolute.first != 0 || s.census.len() > 0 {
 		s.census.set(p, labels.expiryDate())
 	}
 }
@@ -166,7 +166,7 @@ func (s *Store) NextDate() (time.Duration, bool) {
 	case s.restoration.Closed || s.timers.absolute.len() == 0:
 		return 0, false
 	}
-	return s.timers.absolute.first().at, true
+	return s.timers.absolute.next().first().at, true
 }
 
 // DateOp returns the op which says that the wall clock has reached a time since 1970.
@@ -185,16 +185,27 @@ func (s *Store) date(op *Op, _ *Result) Status {
 	return OK
 }
 
-// fireDue fires some of the timers that are due on one clock, the earliest first.
-func (s *Store) fireDue(clock *deadlines, now, elapsed time.Duration) {
-	work, allowed := 0, s.allowance(fixedTimerWork, elapsed, clock, now)
-	for work < allowed && clock.anyDue(now) && !s.inTransit(clock.first().row) {
-		p := clock.first().row
+// fireDue fires some of the timers that are due on one clock.
+func (s *Store) fireDue(c *clock, now, elapsed time.Duration) {
+	if !c.anyDue(now) {
+		return
+	} else if s.level < RapidTimersLevel {
+		s.fireFrom(c, c.next, now, s.allowance(fixedTimerWork, elapsed, c.next(), now))
+		return
+	}
+	work := s.fireFrom(c, func() *deadlines { return &c.ordinary }, now, s.allowance(fixedTimerWork, elapsed, &c.ordinary, now))
+	s.fireFrom(c, func() *deadlines { return &c.rapid }, now, max(s.rapidAllowance(c, elapsed, now)-work, leastAllowance/mostExcess))
+}
+
+// fireFrom fires a queue's timers, the earliest first, until it has done work of some weight.
+func (s *Store) fireFrom(c *clock, queue func() *deadlines, now time.Duration, allowed int) (work int) {
+	for work < allowed && queue().anyDue(now) && !s.inTransit(queue().first().row) {
+		p := queue().first().row
 		var r record
 		r.parse(s.sessions.at(p))
 		weight, events := s.recordWeight()+len(s.sessions.at(p))+s.indexingWork(s.sessions.at(p))+s.selective.eventWeight(), 0
 		if !r.expired(s.now) {
-			events = s.fire(p, &r, clock == &s.timers.absolute, now)
+			events = s.fire(p, &r, c == &s.timers.absolute, now)
 		}
 		if r.expired(s.now) {
 			if s.level >= AllowancesLevel {
@@ -206,6 +217,7 @@ func (s *Store) fireDue(clock *deadlines, now, elapsed time.Duration) {
 	}
 	s.hiddenWork += int64(work)
 	s.effort[FiringTimers] += int64(work)
+	return work
 }
 
 // fireBeforeExpiry fires the relative timers that came due no later than their session's deadline.
