@@ -23,3 +23,17 @@ Four ways to close that were worked out on paper, and none was built.
 | the sessions' group keeps a mark until the revocation | a renewal between the sweeper's read and its release outlives the mark. To keep the mark longer, that group must learn of the release, which is a third step for every alias |
 
 **Test.** `session.TestAQuarantineKeepsOutTheKeyThatTookTheValue`.
+
+## A second look
+
+No rule that uses only today's state can close it. In one run `a` takes a value, leaves it unused, and reserves it again, as `KeepReady` does every five seconds. In the other `a` uses it, `b` inherits it and ends, and `a` reserves it again.
+The pool's group has seen the same commands in both, and the sessions' group is left with no session and no revocation. The first must succeed, so the second does.
+
+So the sessions' group must remember something, and the token must tell it two things: that the pool has a quarantine, and which take the token goes back to. Without the first it would refuse the fixed addresses of a pool that has none.
+Now that [revocations are kept by alias](one-users-revocations-refused-anothers-tokens.md), three more ways were worked out, and none was built.
+
+| way | why it fails |
+|---|---|
+| a renewal returns the first token, which the heir's end revokes | a value that is kept ready soon falls under its hash slot's floor, and no renewal could then mend it |
+| a renewal's token is odd, and the heir's end is noted among the recent revocations | at over 800 revocations a second the note goes before the sweep comes. In a quiet group it stays, and refuses a later, honest renewal |
+| a token also has the number of its take, and an `INHERIT` notes that number until an hour after the sweep | **this one would work.** It needs a longer token, which every group must read before any issues one, and a table without a bound in snapshots and parcels |

@@ -117,6 +117,18 @@ func TestSnapshot(t *testing.T) {
 	golden.Check(t, "snapshot", text.String())
 }
 
+func TestARecentRevocation(t *testing.T) {
+	var b session.Batch
+	b.Add(&session.Op{Kind: session.Revoke, Key: []byte("key"),
+		Labels: session.Labels{}.Append(session.Label{Kind: session.Alias, Name: []byte("alias"), Slot: 8, Token: 5})})
+	s := session.New()
+	s.RaiseLevel(session.SparedTokensLevel)
+	s.Apply(b.Writes())
+	view := s.View()
+	defer view.Close()
+	golden.Check(t, "revocations", fmt.Sprintf("snapshot %x\n", view.Next(nil)))
+}
+
 func TestAPackedReplySegment(t *testing.T) {
 	s := session.New()
 	s.RaiseLevel(session.EighthLevel)

@@ -51,7 +51,7 @@ func (r *recentIDs) add(ids int, now, window time.Duration) (all int64) {
 
 // countIDs follows so many writes with IDs.
 func (c *Conn) countIDs(ids int) {
-	if ids > 0 && c.user.Limited() {
+	if ids > 0 {
 		c.account.home.holding.ids.add(ids, c.service.clock, c.service.cfg.IDWindow)
 	}
 }

@@ -57,6 +57,9 @@ func (l *list[T]) push(item T) {
 func (l *list[T]) growTo(i int) {
 	for l.len <= i {
 		l.push(*new(T))
+		if end := l.skip + l.len; end > listChunk { // the rest of its chunk is there already
+			l.len = min(len(l.chunks)*listChunk-l.skip, i+1)
+		}
 	}
 }
 

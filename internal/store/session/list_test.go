@@ -76,3 +76,19 @@ func TestDeadlinesAgreeWithAMap(t *testing.T) {
 		}
 	}
 }
+
+func TestAListGrowsWithZeros(t *testing.T) {
+	var l list[int]
+	for _, last := range []int{2, 5 * listChunk, listChunk + 7, 3*listChunk - 1, 3 * listChunk} {
+		for l.len > 1 {
+			*l.at(l.len - 1) = 1
+			l.dropLast()
+		}
+		l.growTo(last)
+		for i, item := range l.all() {
+			if item != 0 || l.len != last+1 {
+				t.Fatalf("item %d of %d is %d", i, l.len, item)
+			}
+		}
+	}
+}
