@@ -22,3 +22,18 @@ No stored state can tell them apart. The two send the same bytes to the same sto
 A new word by which a take-over names its sender could be demanded. But then every program of release 7 that does name itself would fail in its second failover, for the sake of those that do not. That was not built.
 
 **Tests.** `session.TestASessionFromAFencedOwnerTakesOnlyNamedWrites`, `session.TestASessionFromAFencedOwnerStaysSoInAMoveOrARestore`, `sim.TestAFencedOwnerCannotWriteWithItsHeirsFence`.
+
+## What is left, and its proof
+
+A store's answer depends only on its state and on the command. Users do not help, since the instances of one function share one, and neither do connections, since they may share a proxy.
+So wherever a fenced owner and a healthy program send the same command in the same state, both are refused or neither is. In each case that is left, release 7 documents the healthy one as right.
+
+| the fenced owner | the healthy program that sends the same bytes |
+|---|---|
+| hands its heir's session to a third owner, with no `IFOWNER` | that third owner, taking the session for itself |
+| sends `OWNER.FENCE` for its heir, with no `BY` | an operator's tool. Release 7 has no `BY` |
+| writes a session that left it before the fence, with no `IFOWNER` | that session's owner, if it uses only the basic commands. It need not know that anybody has been fenced |
+
+[The rule that refuses both](../patches/every-write-is-named-beside-a-fence.diff) was built: while a fence covers a key, every write to an owner's session there, and every further fence, must name its sender. All three symptoms went.
+But a handover to oneself then got `FENCED`, in the Go client too, and so would a second failover by any program of release 7. One fence with no prefix would also stop every other program that names nobody. So it was not kept.
+A program that does name itself is safe already, and one that does not cannot be made so without refusing its healthy twin.
