@@ -20,4 +20,4 @@ The floor itself is as it was, and whatever else raises it spares nothing. So pa
 **Cost.** About 1.5 MiB of memory, and up to 0.5 MiB in a snapshot. One SHA-256 for each revocation, and for each token that is under its floor.
 A token is now safe for as long as its group takes to make 16,384 revocations, and no longer.
 
-**Tests.** `frontend.TestOneUsersRevocationSparesAnothersToken`, `session.TestARevocationSparesOtherAliasesUntilManyHaveFollowed`, `session.TestARepairOrAMoveSparesNoToken`.
+**Tests.** `frontend.TestOneUsersRevocationSparesAnothersToken`, `session.TestARevocationSparesOtherAliasesUntilManyHaveFollowed`, `session.TestARepairOrAMoveSparesNoToken`, `session.TestNoRevokedTokenIsEverSpared`.

@@ -45,7 +45,16 @@ var aliasMutants = []mutant{
 		{"store/session/alias.go", "floor++ // see Marker", ""},
 	}},
 	{"a write takes over a reservation without revoking it", "store/session.TestAWriteReservesAllOfItsAliasesOrNone", []edit{
-		{"store/session/localalias.go", "s.raiseRevoked(uint16(keyspace.HashSlot(alias)), e.version)", ""},
+		{"store/session/localalias.go", "s.revokeToken(Label{Name: alias, Slot: uint16(keyspace.HashSlot(alias)), Token: e.version})", ""},
+	}},
+	{"spared: a revocation that is no longer recent is forgotten", "store/session.TestNoRevokedTokenIsEverSpared", []edit{
+		{"store/session/revocations.go", "max(settled, oldest.token)", "settled"},
+	}},
+	{"spared: a floor that a repair has raised spares tokens", "store/session.TestNoRevokedTokenIsEverSpared", []edit{
+		{"store/session/alias.go", "delete(s.revocations.settled, slot)", ""},
+	}},
+	{"spared: a repair's revocation spares tokens", "store/session.TestARepairOrAMoveSparesNoToken", []edit{
+		{"store/session/alias.go", "op.Flags&Repairs != 0", "false"},
 	}},
 	{"a take ignores a quarantine", "store/session.TestAQuarantineKeepsAValueFromOthersUntilItEnds", []edit{
 		{"store/session/pool.go", "quarantine > 0 {", "quarantine < 0 {"},

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -63,4 +64,29 @@ func TestARepairOrAMoveSparesNoToken(t *testing.T) {
 	do(s, *MoveOp(Freeze, m))
 	deliver(t, m, &s, &target, func(**Store) {})
 	expectTokens(t, target, "b", map[uint64]Status{30: Revoked, 31: OK})
+}
+
+func TestNoRevokedTokenIsEverSpared(t *testing.T) {
+	const aliases, steps = 3 * recentRevocations, 6 * recentRevocations
+	s, random := newestStore(), rand.New(rand.NewPCG(1, 2))
+	revoked, floor, spared := map[string]uint64{}, uint64(0), 0
+	for step := range uint64(steps) {
+		alias, token := fmt.Sprint(random.IntN(aliases)), 1+step-random.Uint64N(min(step+1, 1000))
+		do(s, revokeOp(alias, token))
+		revoked[alias] = max(revoked[alias], token)
+		if step%(steps/2) == steps/8 {
+			floor = token
+			do(s, *FloorsOp([]Floor{{First: 7, Last: 7, Token: floor}}))
+			s = reload(t, s)
+		}
+		alias = fmt.Sprint(random.IntN(aliases))
+		if token := max(revoked[alias], floor); !s.isRevoked(tokenOf(alias, token)) {
+			t.Fatalf("at step %d, the token %d of %s is accepted", step, token, alias)
+		} else if token < s.revoked[7] && !s.isRevoked(tokenOf(alias, token+1)) {
+			spared++
+		}
+	}
+	if spared < steps/10 {
+		t.Errorf("only %d tokens were spared", spared)
+	}
 }
