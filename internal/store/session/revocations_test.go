@@ -81,7 +81,7 @@ func TestNoRevokedTokenIsEverSpared(t *testing.T) {
 		}
 		alias = fmt.Sprint(random.IntN(aliases))
 		if token := max(revoked[alias], floor); !s.isRevoked(tokenOf(alias, token)) {
-			t.Fatalf("at step %d, the token %d of %s is accepted", step, token, alias)
+			t.Fatalf("[alias] at step %d, the token %d of %s is accepted", step, token, alias)
 		} else if token < s.revoked[7] && !s.isRevoked(tokenOf(alias, token+1)) {
 			spared++
 		}
