@@ -13,7 +13,7 @@ import (
 
 // TestTheDemonstration runs the command that README.md gives.
 func TestTheDemonstration(t *testing.T) {
-	firstPort := rigtest.Ports(t, 60) + 30 // the witnesses' are below it
+	firstPort := rigtest.BasePort(t, 2)
 	out, err := exec.Command("go", "run", ".", "-base-port", fmt.Sprint(firstPort)).CombinedOutput()
 	t.Logf("%s", out)
 	if err != nil {

@@ -22,9 +22,8 @@ import (
 // initFleet runs `muster init` for one group and its witness.
 func initFleet(t *testing.T) *witnessed {
 	t.Parallel()
-	const ports = fleet.Slots * fleet.PortsPerVoter
 	o := rig.Options{Binary: rigtest.Binary(t), Root: rigtest.Dir(t)}
-	dir, base := filepath.Join(o.Root, "fleet"), strconv.Itoa(rigtest.Ports(t, 2*ports)+ports)
+	dir, base := filepath.Join(o.Root, "fleet"), strconv.Itoa(rigtest.BasePort(t, 1))
 	rigtest.Output(t, exec.Command(o.Binary, "init", "--dir", dir, "--groups", "1", "--witnesses", "2", "--base-port", base))
 	config, err := fleet.Load(dir)
 	must(t, err)

@@ -23,6 +23,9 @@ func (f *Fleet) RunOn(host, dir, subcommand string, args ...string) (string, err
 }
 
 func (f *Fleet) runAt(where spawner, dir, subcommand string, args []string) (string, error) {
+	if err := f.checkRoomFor(subcommand, args); err != nil {
+		return err.Error(), err
+	}
 	ctx, cancel := context.WithTimeout(f.t.Context(), 2*f.Patience)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, f.Binary, append([]string{subcommand, "--dir", dir}, args...)...)

@@ -104,11 +104,11 @@ func (f *Fleet) settle(first int, voters [][]string) [][]string {
 func (f *Fleet) spread(total int) (voters [][]string) {
 	const groupsInARun = 8
 	for len(voters) < total {
-		groups, below := min(groupsInARun, total-len(voters)), 0
+		groups, witnesses := min(groupsInARun, total-len(voters)), 0
 		if f.basePort == 0 {
-			below = f.witnessCount() * f.WitnessShape.Slots() * fleet.PortsPerVoter
+			witnesses = f.witnessCount()
 		}
-		base := f.reserve(below+groups*blockPorts) + below
+		base := f.reserveWithRoom(groups, witnesses)
 		f.basePort = cmp.Or(f.basePort, base)
 		voters = append(voters, fleet.Place(groups, f.machines(), base)...)
 	}

@@ -11,7 +11,7 @@ import (
 // picks source ports: a port that is free now stays free while its voter
 // restarts.
 const (
-	firstPort  = 20000
+	firstPort  = 10500
 	lastPort   = 32000
 	blockPorts = 15 // one group's worth
 	blocks     = (lastPort - firstPort) / blockPorts
@@ -40,6 +40,11 @@ func ReservePorts(n int) (*Ports, error) {
 	}
 	return nil, fmt.Errorf("no %d consecutive ports are free between %d and %d: stop another fleet, or ask for fewer groups",
 		n, firstPort, lastPort)
+}
+
+// has reports whether a port is in the run.
+func (p *Ports) has(port int) bool {
+	return port >= p.First && port < p.First+len(p.claims)*blockPorts
 }
 
 // Release gives the ports back.

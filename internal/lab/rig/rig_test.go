@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -77,4 +78,25 @@ func TestALinkedTreeSharesFilesAndACopyDoesNot(t *testing.T) {
 	f.Wipe(copied)
 	expect(copied, "")
 	expect(linked, "old")
+}
+
+func TestThePortsOfAGrowAreReservedBeforehand(t *testing.T) {
+	f := New(t, Options{Root: t.TempDir()})
+	defer f.Close()
+	grow := func(groups int) {
+		next, err := f.Config.Resized(f.Config.Extend(groups, f.Config.Hosts()), nil)
+		f.must(err)
+		next, err = next.WithEnoughWitnesses(next.Hosts())
+		f.must(err)
+		f.must(f.Config.Become(next))
+		f.Reload()
+	}
+	grow(1 + roomForGroups)
+	require.NoError(t, f.CheckPorts())
+
+	const tooMany = 3 + roomForGroups // a run is rounded up to whole blocks
+	_, err := f.Run("resize", "--groups", strconv.Itoa(tooMany), "--dry-run")
+	require.NoError(t, Says(fmt.Sprint(err), "is not reserved"))
+	grow(tooMany)
+	require.NoError(t, Says(fmt.Sprint(f.CheckPorts()), "is not reserved"))
 }

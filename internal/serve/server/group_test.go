@@ -63,10 +63,8 @@ func (b *lockedBuffer) String() string {
 func newGroup(t *testing.T, settings fleet.Settings) *group {
 	t.Parallel()
 	g := &group{T: t}
-	const ports = fleet.Slots * fleet.PortsPerVoter
-	firstPort := rigtest.Ports(t, 2*ports) + ports // the witness's are below it
 	var err error
-	g.fleet, err = fleet.Init(t.TempDir(), fleet.Options{Groups: 1, BasePort: firstPort, Settings: settings})
+	g.fleet, err = fleet.Init(t.TempDir(), fleet.Options{Groups: 1, BasePort: rigtest.BasePort(t, 1), Settings: settings})
 	g.must(err)
 	g.tls, err = g.fleet.DialTLS()
 	g.must(err)

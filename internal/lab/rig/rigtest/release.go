@@ -35,9 +35,7 @@ func LastRelease(t testing.TB) string { return Release(t, FloorCommit) }
 // NewOf returns a fleet in root whose folder another build has written. Its voters and commands are that build's too.
 func NewOf(t testing.TB, binary, root string, groups int) *rig.Fleet {
 	t.Helper()
-	const portsPerGroup = fleet.Slots * fleet.PortsPerVoter
-	const witnessPorts = 2 * portsPerGroup // just below the base port
-	dir, base := filepath.Join(root, "fleet"), witnessPorts+Ports(t, witnessPorts+groups*portsPerGroup)
+	dir, base := filepath.Join(root, "fleet"), BasePort(t, groups)
 	Output(t, exec.Command(binary, "init", "--dir", dir, "--groups", fmt.Sprint(groups), "--base-port", fmt.Sprint(base)))
 	config, err := fleet.Load(dir)
 	require.NoError(t, err)

@@ -3,6 +3,7 @@
 package rigtest
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -26,13 +27,13 @@ import (
 var Calm = fleet.Settings{SuspectAfterMS: 2000}
 
 // New returns a fleet with nothing started yet; Boot usually comes next. It
-// fills in the options' Binary and Root. The test fails if any voter crashes.
+// fills in the options' Binary and Root. The test fails if any voter crashes, or is given a port that another test could have.
 func New(t testing.TB, o rig.Options) *rig.Fleet {
 	t.Helper()
 	o.Binary, o.Root = Binary(t), Dir(t)
 	f := rig.New(t, o)
 	t.Cleanup(func() {
-		if err := f.Crashes(); err != nil {
+		if err := errors.Join(f.Crashes(), f.CheckPorts()); err != nil {
 			t.Error(err)
 		}
 		f.Close()
@@ -67,6 +68,13 @@ func Ports(t testing.TB, n int) int {
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)
 	return ports.First
+}
+
+// BasePort returns the --base-port for a fleet that `muster init` or `muster up` lays out. Its ports are the test's until it ends.
+func BasePort(t testing.TB, groups int) int {
+	t.Helper()
+	below, above := rig.PortsAround(groups, fleet.Settings{}.WitnessesFor(groups))
+	return Ports(t, below+above) + below
 }
 
 // Dial returns a Go client that is closed when the test ends.
