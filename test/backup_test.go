@@ -40,8 +40,9 @@ type site struct {
 	voters [][]*rig.Process
 }
 
-func newSite(t *testing.T, o rig.Options) *site {
-	f := rigtest.New(t, o)
+func newSite(t *testing.T, o rig.Options) *site { return bootSite(t, rigtest.New(t, o)) }
+
+func bootSite(t *testing.T, f *rig.Fleet) *site {
 	return &site{Fleet: f, t: t, voters: f.Boot(), saver: newSaver(t, f)}
 }
 
@@ -395,11 +396,12 @@ func TestAnInterruptedRestoreServesNothingHalfRestored(t *testing.T) {
 	}
 
 	// Group 0 can finish loading, and group 1 cannot.
-	restore := s.begin("restore", confirmed...)
-	restore.await("loading")
-	rig.Kill(s.voters[1]...)
-	time.Sleep(time.Second)
-	restore.kill()
+	s.restoreUntilDeath(folder, func(die func()) backups.Meter {
+		return atStage{"loading", func() {
+			rig.Kill(s.voters[1]...)
+			time.AfterFunc(time.Second, die)
+		}}
+	})
 	s.restart(s.voters[1]...)
 	expectClosed()
 	s.restart(s.all()...)
@@ -437,6 +439,41 @@ func TestResumingARestoreKeepsWhatOpenGroupsHaveSaved(t *testing.T) {
 	s.expectRestored(300, nil)
 }
 
+// Three voters open group 1 and save a write. Then they die, and the two that are left still say that it is closed.
+func TestARestoreAsksForAGroupWhoseSurvivorsMissedItsOpening(t *testing.T) {
+	rigtest.OnNetwork(t, rig.Options{Groups: 2}, func(f *rig.Fleet) {
+		s := bootSite(t, f)
+		s.fill(10)
+		folder := s.backUp()
+		confirmed := s.planRestore(folder)
+		plan := s.restoreUntilOpening(folder)
+		c := admin.NewClient(s.Config)
+		defer c.Close()
+		s.Await("all five have begun to load", func() error {
+			if n := c.Look(t.Context(), 1)[0].CountSlots(func(p admin.Process) bool { return p.Runs() && p.Status.Restore.Floor != 0 }); n < fleet.Slots {
+				return fmt.Errorf("%d have", n)
+			}
+			return nil
+		})
+		aware, unaware := s.voters[1][:3], s.voters[1][3:]
+		must(t, s.Network.Partition(hostsOf(aware...), hostsOf(unaware...)))
+		s.open(1, plan)
+		must(t, s.do("SET", "foo", "saved").Err()) // which is group 1's
+		rig.Kill(aware...)
+		must(t, s.Network.Heal())
+		s.Await("group 1 has no leader", func() error {
+			out, _ := s.Run("restore", "--from", folder)
+			return rig.Says(out, "bring it back first")
+		})
+		s.restart(aware...)
+		s.AwaitReady(s.voters[1]...)
+		s.MustRun("restore", confirmed...)
+		if value, err := s.do("GET", "foo").Text(); value != "saved" {
+			t.Fatalf("[lost-write] the open group now has %q: %v", value, err)
+		}
+	})
+}
+
 func TestARestoreWhoseLastClosedGroupHasLatchedIsFinishedWithoutLoss(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, rig.Options{Groups: 2, Settings: fleet.Settings{RollCall: "manual"}})
@@ -457,18 +494,33 @@ func TestARestoreWhoseLastClosedGroupHasLatchedIsFinishedWithoutLoss(t *testing.
 }
 
 // restoreOnly runs a restore that dies when it has opened one group.
-func (s *site) restoreOnly(group int, folder string) {
+func (s *site) restoreOnly(group int, folder string) { s.open(group, s.restoreUntilOpening(folder)) }
+
+func (s *site) restoreUntilOpening(folder string) *backups.RestorePlan {
+	return s.restoreUntilDeath(folder, func(die func()) backups.Meter { return atStage{"opening", die} })
+}
+
+// restoreUntilDeath runs a restore whose meter ends it, as a kill would, at a moment that no delay of the test can shift.
+func (s *site) restoreUntilDeath(folder string, newMeter func(die func()) backups.Meter) *backups.RestorePlan {
 	b, err := backup.Open(folder)
 	must(s.t, err)
 	c := admin.NewClient(s.Config)
 	defer c.Close()
 	ctx, die := context.WithCancel(s.t.Context())
 	defer die()
-	plan, err := backups.PlanRestore(ctx, c, b, s.Patience, atOpening(die))
+	meter := newMeter(die)
+	plan, err := backups.PlanRestore(ctx, c, b, s.Patience, meter)
 	must(s.t, err)
-	if _, err := backups.Restore(ctx, c, plan, atOpening(die), func() {}); !errors.Is(err, context.Canceled) {
+	if _, err := backups.Restore(ctx, c, plan, meter, func() {}); !errors.Is(err, context.Canceled) {
 		s.t.Fatalf("the restore ended with %v", err)
 	}
+	return plan
+}
+
+// open takes the last step of a restore in one group.
+func (s *site) open(group int, plan *backups.RestorePlan) {
+	c := admin.NewClient(s.Config)
+	defer c.Close()
 	uri := fmt.Sprintf("%s?id=%s&sessions=%d&reservations=0", adminapi.RestoreOpenPath, plan.Name(group), plan.Split.Shares[group].Sessions)
 	s.Await("the group is opened", func() error {
 		leader := c.Look(s.t.Context(), group)[0].Leader()
@@ -479,14 +531,17 @@ func (s *site) restoreOnly(group int, folder string) {
 	})
 }
 
-// atOpening is a meter that is called before a restore opens any group.
-type atOpening func()
+// atStage is a meter that calls a function before a restore begins one stage.
+type atStage struct {
+	name string
+	do   func()
+}
 
-func (atOpening) Advance(int) {}
+func (atStage) Advance(int) {}
 
-func (do atOpening) Begin(stage string, _ int, _ string) {
-	if stage == "opening" {
-		do()
+func (at atStage) Begin(stage string, _ int, _ string) {
+	if stage == at.name {
+		at.do()
 	}
 }
 
@@ -529,4 +584,11 @@ func TestRecoverDoesNotWaitForABackup(t *testing.T) {
 	s.restart(voters[:3]...)
 	s.Await("a plan is confirmed", func() error { return s.Recover(0) })
 	s.verify()
+}
+
+func hostsOf(processes ...*rig.Process) (hosts []string) {
+	for _, p := range processes {
+		hosts = append(hosts, p.Host)
+	}
+	return hosts
 }

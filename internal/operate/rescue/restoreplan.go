@@ -114,7 +114,11 @@ func PlanRestore(op Operator, b Backup, e Evidence, now time.Time) (_ *RestorePl
 		p.ClosedUntil = now.Add(b.ClosedFor)
 	}
 	for _, g := range e.Fleet {
-		if err := checkEverySlotRuns(g); err != nil && !p.HasEmptied(g) {
+		switch err := checkEverySlotRuns(g); {
+		case err == nil || p.HasEmptied(g):
+		case p.mayHaveOpened(g): // that error would offer empty directories
+			return nil, p.errMayHaveSaved(g)
+		default:
 			return nil, err
 		}
 	}
@@ -211,11 +215,22 @@ func (p *RestorePlan) checkOpenedGroupsAreLed() error {
 	}
 	for _, g := range p.Fleet {
 		if !p.HasEmptied(g) {
-			return fmt.Errorf("group %d has no leader, and may have saved writes since it was restored: bring it back first; see `%s`",
-				g.Number, p.operator.Command("status", "--group %d", g.Number))
+			return p.errMayHaveSaved(g)
 		}
 	}
 	return nil
+}
+
+// mayHaveOpened reports whether an unfinished restore has come as far as loading, and a group has too few voters to say
+// that it is still closed. Three open it, and the other two may not hear of that for a while.
+func (p *RestorePlan) mayHaveOpened(g *admin.Group) bool {
+	isLoading := func(other *admin.Group) bool { return other.Restore.Closed && other.Restore.Floor != 0 }
+	return g.Leader() == nil && !g.IsElecting() && slices.ContainsFunc(p.Fleet, isLoading)
+}
+
+func (p *RestorePlan) errMayHaveSaved(g *admin.Group) error {
+	return fmt.Errorf("group %d has no leader, and may have saved writes since it was restored: bring it back first; see `%s`",
+		g.Number, p.operator.Command("status", "--group %d", g.Number))
 }
 
 // checkEverySlotRuns requires all five, though a founding takes only three. Three followers that have yet to hear
