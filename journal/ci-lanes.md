@@ -62,6 +62,10 @@ In `TestStockClientsSeeOnlyRedirectsInAResize` a move outlasted the second for w
 Both tests are unchanged. They now have one package fewer beside them, which gives up some time to be less at a host's mercy.
 The next run took 1,582 s, on a calmer host. Both passed, and [another test failed](changed-tests/a-plan-lapses-when-a-witness-changes-its-leader.md).
 
+Both now run in the last turn, with the tests of capacity, so that no other package shares their disk. They are still unchanged.
+Each has a bound on time that is its point: a move of a few keys must end within the second for which a reply is held, and contending transfers must not starve.
+Two attempts to [take that bound out](changed-tests/stock-clients-on-a-starved-machine.md) had only made the first weaker. A host that stalls an otherwise idle machine for a second can still fail it.
+
 ## What is left to try
 
 - Make a quiet voter cheaper. That is most of the cost, and users gain too.
