@@ -3,7 +3,6 @@
 package test
 
 import (
-	"fmt"
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
@@ -15,14 +14,10 @@ import (
 func TestAMoveEndsThoughItsTwoLeadersCannotReachEachOther(t *testing.T) {
 	rigtest.OnNetwork(t, rig.Options{Groups: 2}, func(f *rig.Fleet) {
 		groups := f.Boot()
-		var source, target *rig.Process
-		f.Await("each group is led by the voter that it prefers, and so keeps its leader", func() error {
-			source, target = f.Leader(groups[0]...), f.Leader(groups[1]...)
-			if source.Slot != f.Config.Preference(0)[0] || target.Slot != f.Config.Preference(1)[0] {
-				return fmt.Errorf("slots %d and %d lead", source.Slot, target.Slot)
-			}
-			return nil
-		})
+		for _, voters := range groups { // so that each keeps its leader
+			f.PromotePreferred(voters)
+		}
+		source, target := f.Home(0, f.Config.Preference(0)[0]), f.Home(1, f.Config.Preference(1)[0])
 		// Each host also has a follower of the other's group, which must go on serving. So only the parcel's port is cut.
 		_, port, err := fleet.SplitAddr(fleet.HTTPAddr(f.Config.Addr(1, target.Slot)))
 		must(t, err)

@@ -139,7 +139,7 @@ func TestARestoredFleetDoesNotGrowWhileAGroupIsDown(t *testing.T) {
 	for _, p := range f.voters[1] {
 		p.Kill()
 	}
-	f.MustFail("may still be closed for a restore", "resize", "--groups", "3", "--timeout", "5s")
+	f.MustFail("may still be closed for a restore", "resize", "--groups", "3")
 }
 
 func TestARestoreThatIsUnderWayDoesNotEmptyWhatAColleagueHasRestored(t *testing.T) {

@@ -107,14 +107,18 @@ func TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword(t *testing.T) {
 	must(t, smf.Subscribe(ctx, "smf:billing"))
 	rootStock := goredis.New(root)
 	defer rootStock.Close()
-	_, err := rootStock.Pipelined(ctx, func(p redis.Pipeliner) error {
-		for i := range 2500 {
-			p.Set(ctx, fmt.Sprint("amf:", i), "secret", time.Millisecond)
-		}
-		return nil
-	})
-	must(t, err)
-	_, err = client.Bytes(root).Create(ctx, "amf:kept", "failed", nil)
+	for first := 0; first < 2500; first += 100 {
+		h.Await("the keys are set", func() error { // go-redis repeats no write, and waits for only a second
+			_, err := rootStock.Pipelined(ctx, func(p redis.Pipeliner) error {
+				for i := range 100 {
+					p.Set(ctx, fmt.Sprint("amf:", first+i), "secret", time.Millisecond)
+				}
+				return nil
+			})
+			return err
+		})
+	}
+	_, err := client.Bytes(root).Create(ctx, "amf:kept", "failed", nil)
 	must(t, err)
 	_, err = store.Create(ctx, "smf:1", "failed", nil, client.Alias("ip:1"))
 	must(t, err)
@@ -122,9 +126,13 @@ func TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword(t *testing.T) {
 	must(t, err)
 	smfStock := goredis.New(smf)
 	defer smfStock.Close()
-	if keys, _, err := smfStock.Scan(ctx, 0, "", 1024).Result(); err != nil || len(keys) > 1 {
-		t.Errorf("scanned %q: %v", keys, err)
-	}
+	h.Await("a scan is answered", func() error {
+		keys, _, err := smfStock.Scan(ctx, 0, "", 1024).Result()
+		if len(keys) > 1 {
+			t.Fatalf("scanned %q: %v", keys, err)
+		}
+		return err
+	})
 	_, err = store.Touch(ctx, "smf:1", found.Fence, time.Millisecond)
 	must(t, err)
 	err = store.Consume(ctx, client.Consumer[[]byte]{Name: "smf:billing", Expired: func(_ context.Context, s client.Session[[]byte]) error {

@@ -179,13 +179,18 @@ func TestAChangeJustBeforeASubscriptionExpiresIsNotified(t *testing.T) {
 }
 
 // expiring stores a subscription to record 1 that expires soon, and runs a step, until that has ended in time.
-func expiring(g *staged, c *callback, more string, step func(id string)) (id string, due time.Time) {
+// If it is to tell of its expiry, it returns a callback that hears of no earlier attempt's.
+func expiring(g *staged, c *callback, tells bool, step func(id string)) (_ string, ended *callback) {
 	for lead := time.Second; ; lead *= 2 {
-		id, due = fmt.Sprint("subs-to-notify/", lead.Milliseconds()), time.Now().Add(lead)
+		id, due, more := fmt.Sprint("subs-to-notify/", lead.Milliseconds()), time.Now().Add(lead), ""
+		if tells {
+			ended = newCallback(g.t)
+			more = fmt.Sprintf(`,"expiryCallbackReference":%q`, ended.uri)
+		}
 		got, _ := g.try(g.t.Context(), "PUT "+id, subscriber(c, g.naming("1")+more+fmt.Sprintf(`,"expiry":%q`, due.Format(time.RFC3339Nano))))
 		if got.status == 201 {
 			if step(id); time.Now().Before(due) {
-				return id, due
+				return id, ended
 			}
 		}
 	}
@@ -215,7 +220,7 @@ func TestARenewalDoesNotBringBackASubscriptionThatWasReadAsGone(t *testing.T) {
 			}
 		}
 	})
-	id, _ := expiring(g, c, "", func(id string) {
+	id, _ := expiring(g, c, false, func(id string) {
 		arrived := make(chan struct{})
 		held.Store(&arrived)
 		go func() {
@@ -237,10 +242,10 @@ func TestARenewalDoesNotBringBackASubscriptionThatWasReadAsGone(t *testing.T) {
 }
 
 func TestAParkedNoticeOutlivesItsSubscriptionsExpiry(t *testing.T) {
-	g, c, ended := calmStage(t), newCallback(t), newCallback(t)
+	g, c := calmStage(t), newCallback(t)
 	c.status.Store(503)
 	g.must(201, "PUT records/1", mixed("{}", "v=first"))
-	id, _ := expiring(g, c, fmt.Sprintf(`,"expiryCallbackReference":%q`, ended.uri), func(string) { g.must(204, "PUT records/1", mixed("{}", "v=before")) })
+	id, ended := expiring(g, c, true, func(string) { g.must(204, "PUT records/1", mixed("{}", "v=before")) })
 	ended.await(1)
 	g.must(201, "PUT "+id, subscriber(newCallback(t), g.naming("1")))
 	c.status.Store(204)
@@ -252,7 +257,7 @@ func TestEndedSubscriptionsTakeNoPlaceInALimitedList(t *testing.T) {
 	g, c := calmStage(t), newCallback(t)
 	holdEnds(g, func(client.Command) {})
 	g.must(201, "PUT records/1", mixed("{}", "v=first"))
-	id, _ := expiring(g, c, "", func(string) {})
+	id, _ := expiring(g, c, false, func(string) {})
 	for _, live := range []string{"a", "b"} {
 		g.must(201, "PUT subs-to-notify/"+live, subscriber(c, g.naming("1")))
 	}
@@ -267,7 +272,7 @@ func TestASubscriptionExpiresInAFullStore(t *testing.T) {
 	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{MaxStoreMiB: 8}})
 	f.Boot()
 	g, sessions := stage(t, f, client.Options{}), client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0]}))
-	ended, filled := newCallback(t), make(chan struct{})
+	filled := make(chan struct{})
 	g.watch(func(ctx context.Context, c client.Command) func(client.Result) {
 		if c.Name == "SESSION.PUT" && strings.HasPrefix(c.Key, g.key("traces/ended/")) {
 			select {
@@ -278,7 +283,7 @@ func TestASubscriptionExpiresInAFullStore(t *testing.T) {
 		return nil
 	})
 	g.must(201, "PUT records/1", mixed("{}", "v=first"))
-	expiring(g, newCallback(t), fmt.Sprintf(`,"expiryCallbackReference":%q`, ended.uri), func(string) {})
+	_, ended := expiring(g, newCallback(t), true, func(string) {})
 	await(t, "the store is full", func() bool {
 		value := make([]byte, 512<<10)
 		_, _ = rand.Read(value)

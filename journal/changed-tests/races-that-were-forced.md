@@ -1,0 +1,14 @@
+# Races that were forced
+
+These were found by reading, or in CI. A model made the changes. Where a row says "forced", the old test failed with that delay, and the new one passes with it.
+
+| test | the race | the change |
+|---|---|---|
+| `TestALimitedUserHasAllOfTheGoClientAndVotersNeedNoPassword` | Its set-up sent 2,500 writes in one pipeline of go-redis, which waits a second and repeats no write. Forced by pausing the voters for 2.5 s | It sends a hundred at a time, and repeats them. The limited user's scan is repeated too if it fails. A scan that shows another's keys still fails at once |
+| `TestAParkedNoticeOutlivesItsSubscriptionsExpiry` | If its first subscription expired too soon it made another, and took the first one's end for the second's. Forced by a delay of 1.2 s | Each attempt has its own callback for its end. So it has in `TestASubscriptionExpiresInAFullStore`, which could have passed by the wrong one |
+| `TestAnInterruptedRestoreServesNothingHalfRestored` | It killed a group when it had read "loading". A test that was held up could do so after the opening | The restore runs in the test, whose meter kills the group as loading begins. A second later it is cancelled, where it was killed. It does nothing more after either |
+| `TestAMoveEndsThoughItsTwoLeadersCannotReachEachOther` | It waited for the preferred voters to lead. One that is found slow is passed over for longer than the rig waits | It uses `PromotePreferred` |
+| `TestARestoredFleetDoesNotGrowWhileAGroupIsDown` | It gave the command five seconds for each step | It has the default. The refusal is no timeout |
+| the script `one-users-timers-slow-anothers-writes.py` | It measured at once, but timers get more time only as they fall behind. With 19,000 they hardly did, and it showed in one run of six. In another, a change of leader ended its set-up | It makes 300,000, follows the leader, and measures for up to a minute. The threshold is the same. It showed in three runs of three, and its control passed |
+
+`TestResumingARestoreKeepsWhatOpenGroupsHaveSaved` is unchanged, since [the product was wrong](../bugs/a-restore-offers-empty-disks-to-a-group-that-it-has-opened.md).
