@@ -8,20 +8,29 @@ import (
 	"sync/atomic"
 )
 
+// mostFlooders bounds the doubling of floods that have overloaded no leader.
+const mostFlooders = 64
+
 // overload floods leaders that can finish nothing for a while, and kills some of them with the flood waiting.
 func overload(seconds float64) {
 	w.form()
 	lightLoad(0.05)
 	var shed atomic.Int64
+	classes := []string{"emergency", "existing", "new", "auto"}
 	flooding := func(lasting float64, then func(leader []*voter)) func([]*voter) {
 		return func(v []*voter) {
 			v = leading(v)
 			tryTerms(v[0])
+			var floods []func() int64 // on a busy machine, making one outlasts the freeze
+			for _, class := range classes {
+				floods = append(floods, prepareFlood(v[0], class))
+			}
 			thaw := freeze(v[2:]...)
 			var all sync.WaitGroup
-			for _, class := range []string{"emergency", "existing", "new", "auto"} {
+			for i, class := range classes {
 				all.Go(func() {
-					for again, until := true, now()+lasting; again; again = now() < until {
+					until := now() + lasting
+					for shed.Add(floods[i]()); now() < until; {
 						shed.Add(flood(v[0], class))
 					}
 				})
@@ -38,6 +47,10 @@ func overload(seconds float64) {
 		{"flood a leader, and kill it", flooding(0, restart)},
 		{"keep flooding a leader, and kill it", flooding(1.5, func(v []*voter) { sleep(0.8); restart(v) })},
 	}, seconds/8, p(4, 11, 34))
+	for shed.Load() == 0 && len(classes) < mostFlooders {
+		classes = slices.Repeat(classes, 2)
+		inflict([]fault{{"flood a leader harder", flooding(0, func([]*voter) {})}}, 0, p(4, 11, 34))
+	}
 	finish()
 	if note("%d writes were shed", shed.Load()); shed.Load() == 0 {
 		panic("no leader was overloaded")
@@ -45,20 +58,28 @@ func overload(seconds float64) {
 }
 
 // flood sends 6,000 writes at once on an unordered connection, each only once, and counts those that are shed.
-func flood(v *voter, class string) (shed int64) {
+func flood(v *voter, class string) (shed int64) { return prepareFlood(v, class)() }
+
+// prepareFlood does all of that but the sending.
+func prepareFlood(v *voter, class string) (send func() (shed int64)) {
 	c, _ := login(v.addr, w.tls, "default", w.password("default"))
 	if c == nil {
-		return 0
+		return func() int64 { return 0 }
 	}
-	defer c.close()
 	commands, ops, key := [][]string{{"CLIENT", "UNORDERED"}, {"CLIENT", "PRIORITY", class}}, make([]Op, 6000), ""
 	for i := range ops {
 		if i%100 == 0 {
 			key = bulkKeyIn(v.group, "log")
 		}
-		ops[i] = Op{Model: "log", Key: key, Verb: "push", Via: "flood", Value: fresh(), Host: v.addr, From: now(), Sent: now()}
+		ops[i] = Op{Model: "log", Key: key, Verb: "push", Via: "flood", Value: fresh(), Host: v.addr}
 		commands = append(commands, ops[i].words([]string{"", newID()}[i%2]))
 	}
+	return func() int64 { return sendFlood(c, commands, ops) }
+}
+
+func sendFlood(c *conn, commands [][]string, ops []Op) (shed int64) {
+	defer c.close()
+	began := now()
 	c.send(resend) // sets the deadline before the first read
 	go c.send(resend, commands...)
 	c.receiveEach(len(commands), func(i int, r any) {
@@ -67,6 +88,7 @@ func flood(v *voter, class string) (shed int64) {
 			return
 		}
 		o := ops[i-2]
+		o.From, o.Sent = began, began
 		if o.absorb(r); strings.HasPrefix(fmt.Sprint(r), "TRYAGAIN overloaded") {
 			o.Via = "shed"
 			shed++
