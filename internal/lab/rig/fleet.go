@@ -64,6 +64,8 @@ type Options struct {
 	Network *Network
 	// Pods starts every voter from the output of `muster manifests`. It needs a Network.
 	Pods bool
+	// SharedNodes has a fleet of pods accept that its witnesses run on its groups' nodes.
+	SharedNodes bool
 	// WitnessShape is for a fleet on loopback.
 	WitnessShape roster.Shape
 	// Unenrolled makes a fleet with no witnesses, which an earlier release can run.
@@ -100,6 +102,7 @@ func New(t T, o Options) *Fleet {
 	f := newFleet(t, o)
 	options := fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut(0, f.Groups), Unbundled: o.Pods, Unenrolled: o.Unenrolled}
 	options.WitnessVoters, options.RollCall = f.layOutWitnesses(), cmp.Or(o.Settings.RollCall, "auto") // the pod network needs a choice
+	options.AcceptsSharing = o.SharedNodes
 	config, err := fleet.Init(filepath.Join(o.Root, "fleet"), options)
 	f.must(err)
 	f.open(config)
@@ -212,7 +215,7 @@ func (f *Fleet) command(p *Process) *exec.Cmd {
 	args, env := append([]string{"serve", "--dir", f.Config.Dir}, p.Flags()...), []string(nil)
 	if f.Pods {
 		var err error
-		args, env, err = f.manifests.prepare(p.Place, filepath.Join(f.Root, "pods", p.Name))
+		args, env, err = f.manifests.prepare(p.Place, filepath.Join(f.Root, "pods", p.Name), f.SharedNodes)
 		f.must(err)
 	}
 	line := slices.Concat(f.Wrapper, []string{f.Binary}, args)

@@ -78,7 +78,7 @@ func (m manifests) pod(place Place) podSpec {
 }
 
 // prepare lays out a pod's volumes under root, and returns its arguments and environment.
-func (m manifests) prepare(place Place, root string) (args, env []string, err error) {
+func (m manifests) prepare(place Place, root string, sharedNodes bool) (args, env []string, err error) {
 	pod := m.pod(place)
 	container := pod.Containers[0]
 	for _, mount := range container.VolumeMounts {
@@ -87,7 +87,7 @@ func (m manifests) prepare(place Place, root string) (args, env []string, err er
 		}
 	}
 	fields := map[string]string{"status.podIP": place.Host, "status.hostIP": place.Node, "spec.nodeName": place.Node}
-	if witness.Is(place.Group) {
+	if witness.Is(place.Group) && !sharedNodes {
 		fields["spec.nodeName"] = "witness-" + place.Node // see witnessesApart
 	}
 	replacements := []string{"=/", "=" + root + "/"}

@@ -12,8 +12,11 @@ var witnessesApart = []string{"--witness-nodes", "muster=witness", "--witness-st
 // applies to the pods that are made from now on.
 func (f *Fleet) Apply(flags ...string) {
 	f.t.Helper()
+	if !f.SharedNodes {
+		flags = slices.Concat(witnessesApart, flags)
+	}
 	var err error
-	f.manifests, err = parseManifests(f.MustRun("manifests", slices.Concat([]string{"--image", "muster"}, witnessesApart, flags)...))
+	f.manifests, err = parseManifests(f.MustRun("manifests", slices.Concat([]string{"--image", "muster"}, flags)...))
 	f.must(err)
 }
 

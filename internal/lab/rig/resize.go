@@ -65,7 +65,7 @@ func (f *Fleet) Reload() {
 	f.Apply()
 	for _, p := range f.processes {
 		if p.Running() && p.Group < f.Groups {
-			_, _, err := f.manifests.prepare(p.Place, filepath.Join(f.Root, "pods", p.Name))
+			_, _, err := f.manifests.prepare(p.Place, filepath.Join(f.Root, "pods", p.Name), f.SharedNodes)
 			f.must(err)
 		}
 	}
