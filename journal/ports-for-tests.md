@@ -13,6 +13,7 @@
 
 Commands put new groups, moved voters and heirs above a host's highest port, and new witnesses below its lowest. The rig now reserves room for three groups and two witnesses there.
 Room alone would only make a collision rarer. So the rig also refuses to run a `resize` that would pass it, and a test fails if its `fleet.toml` ends with a port that was not reserved.
-Such a test now fails on its author's machine, every time. A fleet takes about three times as many ports, so the range begins at 10,500, and not at 20,000.
+Such a test now fails whenever it is run alone, as its author runs it. A first version allowed only the fleet's own ports, and failed five tests that put one fleet at another's addresses.
+A fleet takes about three times as many ports, so the range begins at 10,500, and not at 20,000.
 
 The check does not cover a fleet that the rig only opens. Those take their ports from `rigtest.BasePort`, which has the same room.

@@ -115,6 +115,11 @@ Test: `TestARecoveredGroupRefusesAliasesWhileAnyOtherGroupIsDown`.
 A connection breaks after `watch`. go-redis 8 gives up, and later sends an unrelated transaction. A nameless ioredis sends the one that needed the watch, which would lose an update.
 [Recordings of the two](bugs/a-sound-client-is-refused-its-watch.md) are the same, byte for byte, so some sound command must be refused. Test: `TestASoundClientThatGivesNoNameIsRefusedItsWatch`.
 
+## A hash slot that comes back
+
+In one run a client has read `MOVED` for its first write, has made that write elsewhere, and sends a second. In the other it is still writing a pipeline of the two. The voter sees the same bytes, and in the second run must not apply the second write.
+So it [can never serve](bugs/a-pipeline-lost-its-order-when-its-hash-slot-arrived.md#why-the-connection-must-end) that hash slot on that connection, and what the library makes of a refusal or a closed connection is up to the library. Test: `TestAPipelineKeepsItsOrderWhenItsHashSlotArrives`.
+
 ## A password that is sent
 
 The client sees the same handshake from the thief as from the voter, and a voter sees the same `AUTH` from the thief as from the client. Test: `TestAStockClientGivesAnImpostorItsPasswordButNothingOfItsCertificate`.

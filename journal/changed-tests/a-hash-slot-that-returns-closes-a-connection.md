@@ -8,3 +8,10 @@ For the other four clients nothing has changed, nor have the workloads and times
 - **In a resize:** four closed connections and four of the new `TRYAGAIN`, which is one for each group that gains hash slots in a shrink. The call is repeated, and its count must be exact.
 
 So they are weaker by just that much. A second reader (a model) accepted that, and the proof that the connection must end.
+
+## A later reading
+
+A third model checked the proof and both tests. **Users did lose something, but the old tests cannot come back.** They passed only because the voter broke a pipeline's order, which is a wrong answer.
+The voter cannot tell a client that has read its redirect from one that is still writing, so that connection must end, and rueidis fails a call on any connection that has ended.
+The allowance is tight: it is counted for each move, and a failed call must not have been applied.
+What was wrong was the manual. The page on resizing still said that clients see only `MOVED`, and neither the limits nor the known issues had this. It is now [a limit](../../docs/limits.md#a-hash-slot-that-comes-back).

@@ -8,3 +8,9 @@ The drill `drain` then failed: it kills a witness's majority, and requires a res
 
 **A second reader (a model) agrees.** The old test ended its latch by a rule that lost writes. The new one requires more, and now also an unaided restart after three hosts have shut down. The rig's voters were `Apart` before and are so now, so the drills are as strict as they were.
 But the drill's failure was real news: a fleet with `witness_hosts = []` does need an operator for that scene, as the changelog says. And no test runs pods that have accepted sharing. Only `TestOnlyAFleetOnSeveralMachinesMayShareThem` shows that they get the rule.
+
+## A later reading
+
+A third model agrees that the drill hides no fault: its scene is [a limit](../../docs/limits.md#a-crash-of-three-shared-hosts) for a fleet that shares, and the drill's fleet does not.
+The gap was real, though. If the manifests had dropped the acceptance, such pods would have gone on after a restore of three nodes, and no test would have failed.
+`TestPodsThatShareNodesLatchWhenThreeOfThoseStartAgain` now starts them from the manifests, and requires the latch.

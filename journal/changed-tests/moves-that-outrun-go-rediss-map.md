@@ -16,3 +16,8 @@ So the test now has two cases for go-redis:
 - **With time to reload its map.** Each move waits until the client's map names the present owner, and then for the second in which a redirected connection counts as busy. No call may fail.
   Without that second, one run in 20 failed with the `TRYAGAIN`. We infer that the pool had two such connections.
 - **With the rapid moves, unchanged.** One call may fail with `MOVED` or that `TRYAGAIN` for each move but the first, and must not have counted. This case is weaker than before by just that, and the reference says so.
+
+## A later reading
+
+A second model agrees with both cases. The failure needs one hash slot to go there and back within a call's four attempts, and the third attempt must be refused by [the same limit](../../docs/limits.md#a-hash-slot-that-comes-back).
+The call is not applied, and the test checks that. The case with time to reload is as strict as the old test. Nothing else is hidden.

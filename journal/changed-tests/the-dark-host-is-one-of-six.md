@@ -9,3 +9,9 @@
 | `spec/rollcall.pml` | A sound promise may end a twin that waits in the same term. | It allows more runs |
 
 A second reader, a model, has checked these. It corrected the fourth row, and replaced an assumption in the model by [a rule](../six-slots.md#what-the-large-search-found).
+
+## A later reading
+
+A third model checked why five slots must wait. A commit can be on the dark disk and on just two others. If those two were restored, the four that answer look as they would had it never been made.
+So going on would let a restored minority lose a write. With six slots a commit is on four, and one of those still shows it. **The old scenario asked for something unsafe, and no fault is hidden.**
+The waiting itself is still required, by `TestAWitnessWaitsForDarkSlotsThatAloneShowARollback`.

@@ -30,3 +30,8 @@ A third model closed that gap. That one client's connections now pass through a 
 So the check accepts just what promise 277 adds to the old one. The client's counters were no use, since it is under test, and the voters' count every client together.
 
 That client no longer uses its own TLS or poller. All the others do. Test: `TestOnlyARecentRefusalOnTheWireExcusesAnOverload`.
+
+## A later reading
+
+A fourth model read `hosts-back` again, and did not run it. **It hides no fault.** The latch costs an operator's time, and is [a limit](../../docs/limits.md#a-crash-of-three-shared-hosts): one restored host beside two that lag looks like three restored ones.
+The false `--not-restored` takes away a safeguard, and the scenario must still lose nothing. That asks more of the product than the honest answer would.

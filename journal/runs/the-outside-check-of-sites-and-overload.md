@@ -37,4 +37,4 @@ The likely cause, from reading `internal/serve/frontend/overload.go`: a leader s
 Each of the four flooders sends 6,000 writes and waits for all the replies, so the input mostly shrinks. In one run that shed nothing, a leader had served a whole flood 0.4 s after its followers were thawed.
 No run was made on a quiet machine, so the part that the machine's load played is not known.
 
-The scenario is unchanged, and is in the [known issues](../../docs/known-issues.md#other-bugs-that-have-no-test-yet). A flood that does not wait for its replies might mend it. That was not tried.
+The scenario was [mended later](../changed-tests/the-merge-of-the-outside-checkers.md#a-later-reading).

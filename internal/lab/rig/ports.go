@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
 )
 
 // Ports are handed out in blocks, from below the range in which the kernel
@@ -33,6 +34,9 @@ func ReservePorts(n int) (*Ports, error) {
 		run := new(Ports)
 		for block := start; run.extend(block); block++ {
 			if len(run.claims) == need {
+				for i := range need {
+					reservedBlocks.Store(start+i, true)
+				}
 				return run, nil
 			}
 		}
@@ -42,9 +46,12 @@ func ReservePorts(n int) (*Ports, error) {
 		n, firstPort, lastPort)
 }
 
-// has reports whether a port is in the run.
-func (p *Ports) has(port int) bool {
-	return port >= p.First && port < p.First+len(p.claims)*blockPorts
+// reservedBlocks has each block that this process has ever been given.
+var reservedBlocks sync.Map
+
+func wasReserved(port int) bool {
+	_, ok := reservedBlocks.Load((port - firstPort) / blockPorts)
+	return ok && port >= firstPort
 }
 
 // Release gives the ports back.

@@ -81,6 +81,7 @@ func TestALinkedTreeSharesFilesAndACopyDoesNot(t *testing.T) {
 }
 
 func TestThePortsOfAGrowAreReservedBeforehand(t *testing.T) {
+	reservedBlocks.Clear()
 	f := New(t, Options{Root: t.TempDir()})
 	defer f.Close()
 	grow := func(groups int) {

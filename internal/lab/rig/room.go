@@ -11,7 +11,7 @@ import (
 
 // Commands choose ports by themselves, and know nothing of other rigs: a new group, a moved voter and an
 // heir get the ports above their host's highest, and a new witness those below its lowest. So each run of
-// a fleet's ports is reserved with room at both ends, and a script that needs more fails every time.
+// a fleet's ports is reserved with room at both ends, and a script that needs more fails whenever it is run alone.
 const (
 	roomForGroups    = 3
 	roomForWitnesses = 2
@@ -29,7 +29,7 @@ func (f *Fleet) reserveWithRoom(groups, witnesses int) int {
 	return f.reserve(below+above) + below
 }
 
-// CheckPorts returns an error if fleet.toml has come to name a port that is not reserved for this fleet.
+// CheckPorts returns an error if fleet.toml has come to name a port that was not reserved.
 func (f *Fleet) CheckPorts() error {
 	config, err := fleet.Load(f.Config.Dir)
 	if err != nil {
@@ -56,15 +56,15 @@ func (f *Fleet) checkRoomFor(subcommand string, args []string) error {
 	return f.checkReserved(slices.Concat(config.Extend(groups, config.Hosts())...))
 }
 
+// checkReserved allows the ports of any fleet of this process, since a script may put one fleet at another's addresses.
 func (f *Fleet) checkReserved(addrs []string) error {
 	if Isolated() || len(f.ports) == 0 { // it has a network to itself, or its caller has chosen the ports
 		return nil
 	}
 	for _, addr := range addrs {
 		host, port, _ := fleet.SplitAddr(addr)
-		isReserved := func(p *Ports) bool { return p.has(port) && p.has(port+fleet.PortsPerVoter-1) }
-		if fleet.IsLoopback(host) && !slices.ContainsFunc(f.ports, isReserved) {
-			return fmt.Errorf("%s is not reserved for this fleet, so another test could have it: call Enlarge, or raise the rig's room", addr)
+		if fleet.IsLoopback(host) && !(wasReserved(port) && wasReserved(port+fleet.PortsPerVoter-1)) {
+			return fmt.Errorf("%s is not reserved, so another test could have it: call Enlarge, or raise the rig's room", addr)
 		}
 	}
 	return nil
