@@ -65,6 +65,7 @@ and for [each series of runs](runs).
 - [excuses](excuses.md): What the referee and the audit excuse
 - [model](model.md): The model: what Spin can show, and what it took
 - [pinning](pinning.md): Pinning formats and behaviour
+- [ports-for-tests](ports-for-tests.md): Ports for tests
 - [proofs-of-the-limits](proofs-of-the-limits.md): Why the limits cannot be removed
 - [real-sync](real-sync.md): Tying an acknowledgement to the real sync
 - [relinked-mutants](relinked-mutants.md): A mutant is linked without compiling its importers again
