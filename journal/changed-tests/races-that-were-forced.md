@@ -9,6 +9,6 @@ These were found by reading, or in CI. A model made the changes. Where a row say
 | `TestAnInterruptedRestoreServesNothingHalfRestored` | It killed a group when it had read "loading". A test that was held up could do so after the opening | The restore runs in the test, whose meter kills the group as loading begins. A second later it is cancelled, where it was killed. It does nothing more after either |
 | `TestAMoveEndsThoughItsTwoLeadersCannotReachEachOther` | It waited for the preferred voters to lead. One that is found slow is passed over for longer than the rig waits | It uses `PromotePreferred` |
 | `TestARestoredFleetDoesNotGrowWhileAGroupIsDown` | It gave the command five seconds for each step | It has the default. The refusal is no timeout |
-| the script `one-users-timers-slow-anothers-writes.py` | It measured at once, but timers get more time only as they fall behind. With 19,000 they hardly did, and it showed in one run of six. In another, a change of leader ended its set-up | It makes 300,000, follows the leader, and measures for up to a minute. The threshold is the same. It showed in three runs of three, and its control passed |
+| the script `one-users-timers-slow-anothers-writes.py` | It measured at once, but timers get more time only as they fall behind. With 19,000 they hardly did, and it showed in one run of six. In another, a change of leader ended its set-up | It makes 300,000, follows the leader, and measures for up to a minute. The threshold is the same. It showed in three runs of three, and its control passed. With [the fix](../bugs/rapid-timers-held-up-other-users.md) it passed two of two, and is now deleted |
 
 `TestResumingARestoreKeepsWhatOpenGroupsHaveSaved` is unchanged, since [the product was wrong](../bugs/a-restore-offers-empty-disks-to-a-group-that-it-has-opened.md).

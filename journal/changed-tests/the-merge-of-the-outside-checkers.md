@@ -54,3 +54,16 @@ One thing is no longer covered by that second restore. A repeat that says this s
 The 61 that are named for a bug, or a lead, and need no earlier release were run against the build of that day.
 57 passed. Three could not set up: two need an argument, and `two-slow-followers-and-a-dead-one-stop-timers` lost its leader. **One [showed a bug](../bugs/a-failing-callback-slowed-a-sound-one.md#a-long-lane-still-cost-the-other-callback-its-notices),** in two runs of three.
 Those of upgrades from `85a9e87a`, and those with `check` or `random` in their names, were not run. Nothing replaces the random ones but the simulator and the outside check.
+
+## A later reading
+
+A third model read what stays different, and found no fault of the product that it is known to hide.
+
+| what was eased | verdict |
+|---|---|
+| a tenth of the load | It is less strict about overload and long queues. Drills and benchmarks go higher, but judge fewer promises |
+| a window of 30 s | It makes late repeats commoner, and three scenarios keep the default |
+| no fleet without passwords | The fleets of `test/` and the drills have none by default |
+| the deleted scripts | The second reading ran 61 of them, and the one bug that showed is fixed. The random ones are covered only by the simulator and this check |
+| simulator files that need the tag `full` | CI runs that tag, so only the README's command has lost them |
+| `overload` without a verdict | **Mended.** On a busy machine, making a flood took longer than the freeze for which it was meant. Floods are now made beforehand. If no write has been shed at the end, the flooders are doubled until one is, up to 64. Three runs of three on four crowded cores then had a verdict, and held |
