@@ -60,7 +60,7 @@ func TestAFirstSubscriptionReportsNoLossForAnEarlierRestore(t *testing.T) {
 	other.Close() // so nothing says which consumers it had
 	f := rigtest.New(t, rig.Options{})
 	f.Boot()
-	f.MustRun("restore", "--from", backup, "--confirm", rig.PlanIn(f.MustRun("restore", "--from", backup)))
+	f.MustRun("restore", "--from", backup, "--confirm", rig.PlanIn(f.MustRun("restore", "--from", backup)), "--allow-unproved")
 	g, c := newGateway(t, f), newCallback(t)
 	await(t, "the timers that the restore may have lost are reported", func() bool { return g.lost("missed") > 0 })
 	g.must(201, "PUT subs-to-notify/all", subscriber(c, ""))
