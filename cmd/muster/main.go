@@ -144,6 +144,7 @@ func run() error {
 	parser.FatalIfErrorf(err)
 	parser.FatalIfErrorf(refuseZeros(command))
 	parser.FatalIfErrorf(refuseEmpty(command))
-	command.BindTo(withPatience(fleet.WithHeirsGuard(ctx, upkeep.CheckHeirsIdle), command), (*context.Context)(nil))
+	ctx = fleet.WithSlotsCheck(fleet.WithHeirsGuard(ctx, upkeep.CheckHeirsIdle), upkeep.SlotsThatHaveLeft)
+	command.BindTo(withPatience(ctx, command), (*context.Context)(nil))
 	return command.Run()
 }

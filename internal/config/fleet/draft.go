@@ -28,6 +28,8 @@ type draft struct {
 	published bundle.Files
 	// generated are the default user's passwords that this change has drawn at random.
 	generated []users.Hash
+	// asked are the former slots that the fleet has been asked about.
+	asked []FormerSlot
 	// inPlaceOfAll has every file written, and not just those that have changed.
 	inPlaceOfAll bool
 	// merged has the files of each parent but the first, and own the items that were changed before those were merged.
@@ -96,7 +98,9 @@ func (c *Config) amend(ctx context.Context, note string, change func(*draft) err
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(d.nameHeirs(), d.guardHeirs(ctx)); err != nil {
+	if err := cmp.Or(d.withdrawFormerSlots(ctx), d.nameHeirs(), d.guardHeirs(ctx)); err != nil {
+		return err
+	} else if err := d.withdrawFormerSlots(ctx); err != nil { // of the heirs that have been dropped
 		return err
 	}
 	return d.commit(note)
@@ -128,7 +132,7 @@ func (d *draft) commit(note string) error {
 
 // sign completes the draft, and returns its bundle. That is nil if there is to be none, or no new one.
 func (d *draft) sign(note string) (*bundle.Bundle, error) {
-	if err := cmp.Or(d.guardUsers(), d.nameHeirs(), d.issueMissing()); err != nil || !d.bundled {
+	if err := cmp.Or(d.guardUsers(), d.nameHeirs(), d.noteFormerSlots(), d.issueMissing()); err != nil || !d.bundled {
 		return nil, err
 	}
 	formed, err := d.folder.formedWith(d.files[formedFile])

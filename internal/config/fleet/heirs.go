@@ -168,7 +168,7 @@ func (p *heirPlan) checkPorts(addr string) error {
 
 // fill names an heir for each slot that lacks one and can have one. It spreads what each host leaves over the others.
 // Where hosts are too few, the slots take turns, by their ranks.
-func (p *heirPlan) fill() {
+func (p *heirPlan) fill(m members) {
 	voters, base := slices.Collect(p.Everyone()), p.BasePort()
 	slices.SortStableFunc(voters, func(a, b Voter) int { return rankOf(a) - rankOf(b) })
 	inZone := map[string][]Host{}
@@ -185,7 +185,7 @@ func (p *heirPlan) fill() {
 		cost := func(h Host) []int { return []int{p.inherits[[2]string{h.Name, home.Name}], p.load[h.Name]} }
 		best := Host{}
 		for _, h := range inZone[home.Zone] {
-			if (best.Name == "" || slices.Compare(cost(h), cost(best)) < 0) && p.checkHost(v, h) == nil {
+			if (best.Name == "" || slices.Compare(cost(h), cost(best)) < 0) && p.checkHost(v, h) == nil && !m.mayStillHold(h.Name, v) {
 				best = h
 			}
 		}
@@ -224,7 +224,8 @@ func (d *draft) nameHeirs() error {
 	}
 	hosts, err := d.heirHosts(c)
 	plan, _ := c.keepHeirs(hosts)
-	plan.fill()
+	members, _ := d.members() // heirHosts has read them
+	plan.fill(members)
 	if err != nil || plan.hasHeirsOf(c) {
 		return err
 	}

@@ -35,6 +35,8 @@ type member struct {
 	Key ed25519.PublicKey `json:"key,omitempty"`
 	// Generation counts revocations. A certificate carries its host's, and is refused once that has risen.
 	Generation int `json:"generation,omitzero"`
+	// Former has the slots that it has given up, and whether its certificates for each are withdrawn. See former.go.
+	Former map[string]bool `json:"former,omitempty"`
 }
 
 func parseMembers(text []byte) (m members, err error) {
@@ -94,7 +96,7 @@ func (r *Revocations) Reread(cr *Credentials) func(*x509.Certificate) bool {
 		return nil // and so it tries again
 	}
 	r.seen = now
-	return func(cert *x509.Certificate) bool { return m.revoked(cert) != "" }
+	return func(cert *x509.Certificate) bool { return m.revoked(cert) != "" || m.hasWithdrawn(cert) }
 }
 
 func (d *draft) members() (members, error) {
@@ -138,7 +140,7 @@ func newKey() ed25519.PrivateKey {
 
 func (d *draft) admit(m members, host string, key ed25519.PrivateKey) {
 	d.files[onHost(host, hostKeyFile)] = append(binfmt.JSON(hostKey{host, key}), '\n')
-	m[host] = member{bundle.Public(key), m[host].Generation}
+	m[host] = member{Key: bundle.Public(key), Generation: m[host].Generation}
 	d.setMembers(m)
 }
 

@@ -197,6 +197,12 @@ func (d *draft) mergeMembers(theirFiles bundle.Files) error {
 			d.copyFiles(host, theirFiles)
 		case their.Generation < own.Generation:
 			d.copyFiles(host, d.before)
+		default:
+			for slot, withdrawn := range their.Former {
+				if _, noted := own.Former[slot]; !noted {
+					mine[host] = mine[host].withFormer(slot, withdrawn)
+				}
+			}
 		}
 	}
 	d.setMembers(mine)

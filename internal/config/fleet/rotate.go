@@ -269,6 +269,8 @@ type CredentialSummary struct {
 	Digest string `json:"digest"`
 	// Users is the digest of the named users alone.
 	Users string `json:"users,omitempty"`
+	// Host is the one to which the certificate was issued.
+	Host string `json:"host,omitempty"`
 	// Expires is when peers will begin to refuse the certificate.
 	Expires time.Time `json:"expires"`
 	// WithAuthority means that this is when its authority expires, so that a new certificate would not help.
@@ -284,7 +286,7 @@ func (cr *Credentials) Summary() CredentialSummary {
 	list := cr.Users().List()
 	certificate, pair, err := cr.certificate.look()
 	s := CredentialSummary{Digest: credentialsDigest(trust, list.Text(), pair), Users: list.Digest()}
-	s.Expires = certificate.home.Leaf.NotAfter
+	s.Host, s.Expires = issuedTo(certificate.home.Leaf), certificate.home.Leaf.NotAfter
 	for _, a := range parseAuthorities(trust) {
 		if a.NotAfter.Before(s.Expires) && certificate.home.Leaf.CheckSignatureFrom(a) == nil {
 			s.Expires, s.WithAuthority = a.NotAfter, true

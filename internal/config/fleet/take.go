@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"example.com/muster/internal/config/bundle"
@@ -430,7 +429,7 @@ func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string)
 		return nil, fmt.Errorf("writing to %s: %w", c.Dir, err)
 	}
 	if host != "" {
-		c.removeOthersSecrets(want)
+		c.removeOthersSecrets(want, host)
 	}
 	return kept, nil
 }
@@ -457,12 +456,15 @@ func writeWithReserve(dir string, files ...file) error {
 // removeOthersSecrets deletes what a host was once given by hand, and has no use for. Passwords would overrule
 // users.json. The certificate of another host's voter would outlive this host's revocation,
 // and may yield the other host's key.
-func (c *Config) removeOthersSecrets(own bundle.Files) {
+func (c *Config) removeOthersSecrets(own bundle.Files, host string) {
 	_ = os.Remove(c.PasswordsPath())
+	m, _ := parseMembers(own[membersPath]) // which has been checked
 	found, _ := fs.Glob(os.DirFS(c.Dir), certificatesPattern)
 	for _, name := range found {
-		v, _ := parseVoter(strings.TrimSuffix(filepath.Base(name), ".pem"))
-		if own[name] != nil || c.CheckDataDisk(v) != nil {
+		v, _ := voterOfCertificate(name)
+		if own[name] == nil && m[host].Former[v.String()] {
+			_ = os.Remove(c.path(name))
+		} else if own[name] != nil || c.CheckDataDisk(v) != nil {
 			continue
 		} else if _, err := os.Stat(c.DataDir(v.Group, v.Slot)); errors.Is(err, fs.ErrNotExist) {
 			_ = os.Remove(c.path(name))
