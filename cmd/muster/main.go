@@ -145,6 +145,6 @@ func run() error {
 	parser.FatalIfErrorf(refuseZeros(command))
 	parser.FatalIfErrorf(refuseEmpty(command))
 	ctx = fleet.WithSlotsCheck(fleet.WithHeirsGuard(ctx, upkeep.CheckHeirsIdle), upkeep.SlotsThatHaveLeft)
-	command.BindTo(withPatience(ctx, command), (*context.Context)(nil))
+	command.BindTo(withPatience(fleet.WithPartingGuard(ctx, upkeep.CheckParted), command), (*context.Context)(nil))
 	return command.Run()
 }

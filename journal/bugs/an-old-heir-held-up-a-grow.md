@@ -8,6 +8,7 @@
 
 **Fix.** A host removes the mark when it stops a retired group's heir, which it does only once that group is known to be empty.
 
-**Cost.** None. A host that is down throughout the shrink keeps its mark, and its files must then be moved away by hand.
+**Cost.** None. A host that was down in the shrink removes the mark when it reads that the group is retired.
+One that is down until the grow has begun never reads that. It sees what it would if its group had lost every other disk, so it resumes the heir, and the files must be moved away by hand. To tell the two apart, `fleet.toml` would have to count each group's lives.
 
-**Test.** `TestAnHeirOfARetiredGroupDoesNotStartWhenThatIsAddedAgain`.
+**Tests.** `TestAnHeirOfARetiredGroupDoesNotStartWhenThatIsAddedAgain` and `TestAHostThatWasDownInAShrinkForgetsItsHeir`.

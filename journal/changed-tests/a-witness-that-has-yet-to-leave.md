@@ -14,4 +14,4 @@ Another model read both, and ran nothing.
 | the witness | **The old test was wrong.** The files change before the witnesses move, so it required an outage. And until a later credential exists, the restored hosts admit every client themselves, so the refusal protected nobody. **The new one is as strict** for every client that can be protected: it keeps both old assertions, after a user has been added, and adds one. A rotated password is covered only in `test/upgrades` |
 | `rotateAsStatusSays` | Stricter than what it replaces. A `begin` is retried after one error only, which `upkeep/rotate.go` alone gives. A `finish` is still retried after any error, as before, but must succeed, and `status` must then pass |
 
-A credential that is made while a parting is held up still stops the groups. A voter cannot tell that from a restore, but the command that makes it could refuse. So it is [a known issue](../../docs/known-issues.md#a-new-credential-can-stop-a-fleet-whose-witnesses-are-leaving-its-hosts).
+A credential that is made while a parting is held up still stops the groups. A voter cannot tell that from a restore, but the command that makes it could refuse. [It now does](../bugs/a-new-credential-stopped-groups-whose-witnesses-were-leaving.md).

@@ -103,7 +103,7 @@ func (c *Config) amend(ctx context.Context, note string, change func(*draft) err
 	} else if err := d.withdrawFormerSlots(ctx); err != nil { // of the heirs that have been dropped
 		return err
 	}
-	return d.commit(note)
+	return d.commit(ctx, note)
 }
 
 func (d *draft) config() (*Config, error) { return parseConfig(d.folder.Dir, d.files[configFile]) }
@@ -116,8 +116,11 @@ func (d *draft) needAuthority() error {
 	return nil
 }
 
-func (d *draft) commit(note string) error {
+func (d *draft) commit(ctx context.Context, note string) error {
 	b, err := d.sign(note)
+	if err == nil {
+		err = d.guardParting(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -77,7 +77,7 @@ func (d *draft) guardUsers() error {
 	}
 	list, listErr := users.Parse(d.files[usersPath])
 	list.WitnessHosts = next.hostsApart()
-	unedited := slices.Clone(d.generated)
+	unedited, lessGuarded := slices.Clone(d.generated), 0
 	for _, earlier := range append([]bundle.Files{d.before}, d.merged...) {
 		was, err := parseConfig(d.folder.Dir, earlier[configFile])
 		retires := err == nil && was.RetiresCredentialsIn(next) // a first bundle has nothing before it
@@ -96,11 +96,12 @@ func (d *draft) guardUsers() error {
 		}
 		if retires || len(had.Retired) == 0 || len(list.WitnessHosts) > 0 && !wasApart {
 			list.RetireAllOf(&had)
-			if len(d.merged) == 0 { // every host has yet to take this change, and would refuse a successor in it
-				list.RetireAllOf(&list)
-			}
+			lessGuarded++
 		}
 		unedited = append(unedited, had.Default...)
+	}
+	if lessGuarded > len(d.merged) { // every host has yet to take this change, and would refuse a successor in it
+		list.RetireAllOf(&list)
 	}
 	if len(list.Retired) > 0 {
 		passwords := list.Default
@@ -149,13 +150,17 @@ var errLeftBehind = errors.New("most of that witness is not on witness_hosts, so
 // witnessCheck returns a test that fails for a witness that a list's guard rules out.
 // Until there is a credential to protect, the witness may still be on its way, and its groups need it.
 func witnessCheck(list *users.List) func(members []roster.Process) error {
-	hosts, applies := list.WitnessHosts, len(list.WitnessHosts) > 0 && list.HasSuccessors()
+	hosts, applies := list.WitnessHosts, judgesWitnesses(list)
 	return func(members []roster.Process) error {
 		if applies && hasMajorityOutside(hosts, members) {
 			return errLeftBehind
 		}
 		return nil
 	}
+}
+
+func judgesWitnesses(list *users.List) bool {
+	return len(list.WitnessHosts) > 0 && list.HasSuccessors()
 }
 
 // CheckWitness returns an error for a witness that must not vouch for what this voter's users read. It does no I/O.

@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"os"
 	"regexp"
 	"strings"
@@ -246,4 +248,33 @@ func TestAPasswordThatIsGivenBackIsNotTakenForANewOne(t *testing.T) {
 			t.Errorf("[stalled] after %s and a rotation, %d more are due", name, due)
 		}
 	}
+}
+
+func TestTheFirstNewCredentialWaitsUntilTheWitnessesHaveLeft(t *testing.T) {
+	c := onHosts(t)
+	part(t, c)
+	rotate := func(hosts ...string) error {
+		return c.BeginPassword(WithPartingGuard(t.Context(), func(_ context.Context, _ *Config, accept func([]roster.Process) error) error {
+			return accept(witnessOn(hosts...))
+		}))
+	}
+	before := contentsOf(c)
+	if rotate("w0", "w1", "h2", "h3", "h4") == nil || !maps.Equal(before, contentsOf(c)) {
+		t.Error("[stalled] the password is made while most of a witness is on the groups' hosts")
+	}
+	ok(t, rotate("w0", "w1", "w2", "h3", "h4"))
+}
+
+func TestAMergeThatPartsTheWitnessesAndChangesThePasswordLocksNoHostOut(t *testing.T) {
+	c := onHosts(t)
+	host, next := joined(t, c, "h0"), planParting(t, c)
+	offer(t, c, host, bundle.Newer)
+	other := copyOf(t, c)
+	ok(t, addUser(t, other, "smf", "read"), addUser(t, c, "amf", "read"))
+	text := must(Load(c.Dir)).edit(string(must(os.ReadFile(c.path(configFile)))), next)
+	ok(t, os.WriteFile(c.path(configFile), text, public), os.WriteFile(c.PasswordsPath(), []byte(strings.Repeat("new", 10)+"\n"), 0o600))
+	o := splitFrom(other)
+	o.Force = true
+	ok(t, apply(t, c, o))
+	offer(t, c, host, bundle.Newer)
 }

@@ -154,7 +154,7 @@ func (c *Config) Apply(ctx context.Context, o ApplyOptions) error {
 		_, err = d.sign("apply")
 	}
 	if err == nil {
-		err = d.guardHeirs(ctx)
+		err = cmp.Or(d.guardHeirs(ctx), d.guardParting(ctx))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -104,7 +105,7 @@ func (c *Config) create(bundled bool, hosts ...Host) error {
 			d.admit(spare, h.Name, newKey())
 		}
 	}
-	return d.commit("init")
+	return d.commit(context.Background(), "init")
 }
 
 func newHintKey() []byte {

@@ -81,7 +81,9 @@ func (k *Keeper) Run(ctx context.Context, latest func() *fleet.Config) {
 	var f *fleet.Config
 	for admin.Pause(ctx, briskInterval) {
 		k.mu.Lock()
-		if next := latest(); next != f {
+		next := latest()
+		isNew := next != f
+		if isNew {
 			f = next
 			k.follow(f)
 			k.dropRecords(f)
@@ -93,6 +95,9 @@ func (k *Keeper) Run(ctx context.Context, latest func() *fleet.Config) {
 			}
 		}
 		k.mu.Unlock()
+		if isNew {
+			k.forgetRetired(f)
+		}
 		if len(due) > 0 {
 			k.visit(ctx, f, due)
 		}
@@ -104,6 +109,17 @@ func (k *Keeper) dropRecords(f *fleet.Config) {
 	for _, v := range f.RunningHeirs() {
 		if fleet.HostOf(f.Heir(v)) != k.Host {
 			_ = f.RecordHeir(v, false) // at worst a process is started, and refused
+		}
+	}
+}
+
+// forgetRetired is for the groups that were retired while this host was down. It leaves a process that is kept running to its host.
+func (k *Keeper) forgetRetired(f *fleet.Config) {
+	for v := range fleet.VotersOf(f.Groups, len(f.Voters)) {
+		if k.Runs(v) || !hasFiles(f, v) {
+			continue
+		} else if err := Forget(f, v); err != nil {
+			k.Explain(v, "has an heir's old files here: move them away", err)
 		}
 	}
 }

@@ -89,3 +89,15 @@ func TestAVoterWhoseDiskHangsCountsAsSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatWasDownInAShrinkForgetsItsHeir(t *testing.T) {
+	for _, isKept := range []bool{true, false} {
+		k, f := keeping(t)
+		retired := *f
+		retired.Groups, k.Runs = 0, func(fleet.Voter) bool { return isKept }
+		k.forgetRetired(&retired)
+		if startsAtBoot(f) != isKept {
+			t.Errorf("it would start after a grow: %v; its host still runs it: %v", !isKept, isKept)
+		}
+	}
+}

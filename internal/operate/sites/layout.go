@@ -87,6 +87,8 @@ type Post struct {
 	Seated bool
 	// Started is when its process did, in nanoseconds.
 	Started int64
+	// Applied is how many entries its process has.
+	Applied uint64
 }
 
 // An Activity is what the process at a post is doing.
@@ -200,14 +202,18 @@ func (l *Layout) checkKnown(site string) error {
 
 // occasion tells this outage from every other, so that a confirmation is good once. If the fleet's files have been
 // put back to an earlier revision, its processes have restarted. Stand-ins are left out, since they may be starting now.
+// If the zone has been back meanwhile, the groups and witnesses that cannot commit without it have applied more.
 func (l *Layout) occasion() string {
 	var lastStart int64
+	var applied uint64
 	for _, g := range l.Groups {
+		isStuck := !g.shape().Commits(g.count(func(s Slot) bool { return !l.isLost(s.place()) }))
 		for _, s := range g.Slots {
 			if post := l.refuge(s); post.Addr != s.Second.Addr {
 				lastStart = max(lastStart, post.Started)
+				applied += post.Applied * uint64(oneIf(isStuck))
 			}
 		}
 	}
-	return fmt.Sprintln(l.Revision, lastStart)
+	return fmt.Sprintln(l.Revision, lastStart, applied)
 }

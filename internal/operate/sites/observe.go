@@ -118,7 +118,7 @@ func (s *Slot) findHolder(c *fleet.Config, g *admin.Group, slot int) {
 func (s *Slot) add(c *fleet.Config, g *admin.Group, p admin.Process) Post {
 	post := s.postOf(c, p)
 	post.Activity, post.Seated = activityOf(g, p), p.Status.Self.Boot == g.Roster.Seats[p.Slot].Voter.Boot
-	post.Started = p.Started.UnixNano()
+	post.Started, post.Applied = p.Started.UnixNano(), p.Status.AppliedEntries
 	if post.serves() {
 		s.Voter = *post
 	}

@@ -135,3 +135,21 @@ func TestOnlyLostSitesAreSaidToAddARisk(t *testing.T) {
 		t.Errorf("it says %q, and once the host is lost, %q", unmarked, marked)
 	}
 }
+
+func TestAPlansNameEndsOnceTheZoneHasBeenBack(t *testing.T) {
+	for _, zone := range []string{"east", "west"} {
+		l := inTwoZones(t).darken(zone, false).with(zone, fleet.Lost)
+		first := l.occasion()
+		apply := func(ofWitnesses bool) {
+			l.each(func(g *Group, _ int, s *Slot) {
+				s.Voter.Applied += uint64(oneIf(witness.Is(g.Number) == ofWitnesses && s.Voter.exists()))
+			})
+		}
+		if apply(zone == "east"); l.occasion() != first {
+			t.Errorf("without %s, the name changes with what the other zone commits alone", zone)
+		}
+		if apply(zone == "west"); l.occasion() == first {
+			t.Errorf("[take-over] the name stays, though %s has been back", zone)
+		}
+	}
+}

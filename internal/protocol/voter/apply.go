@@ -9,6 +9,7 @@ import (
 // This file has what a member does with each committed entry.
 
 func (m *member) apply(e *pb.Entry) {
+	m.counters.AppliedEntries++
 	m.retention.Applied += int64(len(e.GetData()))
 	if e.GetTerm() > m.Applied.Term {
 		m.rounds.answers.lose(m.rounds.loseBefore(e.GetTerm()))

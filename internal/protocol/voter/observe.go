@@ -16,6 +16,8 @@ type Counters struct {
 	Elections, Surveys, RollCalls, Forks, DiskFailures uint64
 	// DiffedEntries counts this process's committed entries that had some value as a diff.
 	DiffedEntries uint64
+	// AppliedEntries counts those that it has applied, in all its incarnations.
+	AppliedEntries uint64
 
 	RosterChanges map[roster.Step]uint64
 	ClaimsRefused map[evidence.Grounds]uint64
