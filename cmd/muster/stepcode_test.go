@@ -1,10 +1,12 @@
 package main
 
 import (
+	"os"
 	"testing"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 )
 
@@ -29,4 +31,15 @@ func TestAShrinksCodeIsGoodOnce(t *testing.T) {
 		require.ErrorSays(t, resize(1, shrink.code(old), false), "from before the last step")
 	}
 	require.NoError(t, resize(1, shrink.code(now.Add(time.Second)), false))
+}
+
+func TestOpenBugAShrinksCodeWorksAgainInAnotherFolder(t *testing.T) {
+	mine, err := initialise(t, "--groups 2 --kubernetes core")
+	require.NoError(t, err)
+	other := fleet.Folder(t.TempDir())
+	require.NoError(t, os.CopyFS(other.Dir, os.DirFS(mine.Dir)))
+	shrink := retiring(mine, &fleet.Config{Groups: 1})
+	code := shrink.code(time.Now())
+	require.NoError(t, shrink.take(mine, code, false))
+	openbug.Shows(t, shrink.take(other, code, false) == nil, "the code is taken twice")
 }

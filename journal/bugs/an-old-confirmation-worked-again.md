@@ -13,3 +13,14 @@
 **What failed.** We first meant to use the groups' eras. A restored disk brings an old era back, and a voter that resigns stops showing its era, so the name could change between the plan and its confirmation. A counter of resizes in `fleet.toml` would have been unreadable after a rollback to release 7.
 
 **Test.** `TestThePlansOfTwoOutagesHaveDifferentNames` and `TestAShrinksCodeIsGoodOnce`.
+
+## What is left
+On Kubernetes a code is good for its hour in any folder that has not taken it. `TestOpenBugAShrinksCodeWorksAgainInAnotherFolder` shows that.
+
+The folder cannot do better. It reaches no voter, so it has the same files, code and clock whether or not the groups have been put to use again. Any fix must be in the cluster.
+
+| design | state |
+|---|---|
+| the printed steps run `resize --dry-run` in the pod, by the new files, before they delete anything | written, and not kept. It comes after the manifests are applied, so it would only spare the pods, and it was not tried on a cluster |
+| the pod lifts a finished shrink's bar only once its files show that the folder has taken that code | not built. The manifests would have to carry the bar's serial, and it does nothing for a second folder |
+| the pod lifts no such bar until the code has lapsed | not built. It would end both cases, but the records would need the bar's time, and a grow would wait an hour after each shrink |

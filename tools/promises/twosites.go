@@ -2,10 +2,13 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // inTwoZones returns the first hosts of a range that are in zone0 and in zone1, so many of each.
@@ -35,7 +38,16 @@ func twoSites(seconds float64) {
 		}
 		sleep(w.between(1, 3))
 		way := draw("its power, and gave it up", "its power, and gave it up", "its power, and waited for it", "its network, and gave it up")
+		if round == 1 { // the second zone, so that every run has the hardest case
+			way = "its network, and gave it up"
+		}
 		countFault(zone + " lost " + way)
+		firstZone := those(machines, func(m *machine) bool { return zoneOf(m.ip) == "zone0" })
+		mayRevive := zone == "zone1" && strings.Contains(way, "network")
+		var restorable []*machine
+		if mayRevive {
+			restorable = keepOldData(firstZone)
+		}
 		rejoin := w.part(ips, clientIPs, "drop")
 		sleep(w.between(0, 0.1))
 		showToClients := w.filter(fmt.Sprintf("ip daddr %s drop", set(ips)), fmt.Sprintf("ip saddr %s drop", set(ips)))
@@ -61,7 +73,12 @@ func twoSites(seconds float64) {
 			})
 			sleep(3) // the watchers ask it for keys
 		}
-		rejoin()
+		if mayRevive {
+			bootOldDataFirst(firstZone, restorable, rejoin, homes)
+			expectServed("on the first zone's true disks")
+		} else {
+			rejoin()
+		}
 		powerOn()
 		if givesUp {
 			insist(p(428), "site", "return", zone)
@@ -73,6 +90,39 @@ func twoSites(seconds float64) {
 	}
 	stopLoad()
 	readBack()
+}
+
+// keepOldData copies the groups' disks on some of a zone's machines, and returns those. It leaves the witnesses' alone.
+func keepOldData(zone []*machine) []*machine {
+	some := those(zone, func(m *machine) bool { return !slices.Contains(witnessHosts, m.ip) })
+	some = some[w.rng.IntN(len(some)):]
+	for _, m := range some {
+		m.signal(syscall.SIGSTOP)
+		copyTo(filepath.Join(m.dir, "data.other"), filepath.Join(m.dir, "data"))
+		m.signal(syscall.SIGCONT)
+	}
+	return some
+}
+
+// bootOldDataFirst mends the link while the first zone is off, and boots those copies beside the zone that was given up. It then boots the true disks.
+func bootOldDataFirst(zone, restored []*machine, mend func(), homes []string) {
+	countFault("restore data hosts beside a zone that was given up")
+	swapDisks := func(running, next []*machine) {
+		for _, m := range running {
+			m.signal(syscall.SIGKILL)
+		}
+		for _, m := range restored {
+			must(unix.Renameat2(unix.AT_FDCWD, filepath.Join(m.dir, "data"), unix.AT_FDCWD, filepath.Join(m.dir, "data.other"), unix.RENAME_EXCHANGE))
+		}
+		for _, m := range next {
+			m.start()
+		}
+	}
+	swapDisks(zone, restored)
+	mend()
+	revived := await(20, func() bool { return slices.ContainsFunc(homes, ready) })
+	expect(p(3, 428), !revived, "the zone that was given up serves beside restored disks:%s", describe(homes))
+	swapDisks(restored, zone)
 }
 
 // cutSitesPower is powerOff for machines that have been cut off already.

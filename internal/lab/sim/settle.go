@@ -80,6 +80,10 @@ func (w *World) help() (given string) {
 			given = "replace"
 		case s.MissingEntries > 0 && !w.referee.excused && w.Unsound() <= maxUnsound && w.tally[witnessRolledBack] == 0:
 			// Within the limit no record may keep a group latched, whatever else does.
+		case w.Leader() == nil && w.awaitsVouching(p):
+			w.Order(orders.Recover, p)
+			w.Run(second)
+			return "recover (an empty disk in the first zone)"
 		case s.State == voter.RecoveryRequired || s.State == voter.Unformed:
 			if why := w.mayLatch(); why != "" {
 				if s.MissingEntries > 0 {

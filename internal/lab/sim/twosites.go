@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
@@ -90,4 +91,11 @@ func (w *World) awaitsFarDisk(p *Process) bool {
 // lacksFarDisks reports whether that is so of every western process. The group then rests until an operator replaces one.
 func (w *World) lacksFarDisks() bool {
 	return !slices.ContainsFunc(w.processes, func(p *Process) bool { return isWestern(p.self) && !w.awaitsFarDisk(p) })
+}
+
+// awaitsVouching reports whether p waits for the first zone, where a witness's voter is on an empty disk beside which no group has served. That takes a recover.
+func (w *World) awaitsVouching(p *Process) bool {
+	isUnvouched := func(s roster.Seat) bool { return s.Voter.Unvouched }
+	return slices.Contains(p.Status().Doubts, evidence.FirstZoneSilent) &&
+		slices.ContainsFunc(w.Witnesses, func(x *Witness) bool { return slices.ContainsFunc(x.Roster().Seats.All(), isUnvouched) })
 }
