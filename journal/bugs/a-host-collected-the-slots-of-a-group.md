@@ -7,7 +7,7 @@
 **Cause.** Only `host revoke` ended a certificate. A move dropped it from the bundle, but the host's folder, its join file and its snapshots kept it.
 
 **Fix.** `hosts.json` lists each host's former slots, and voters and commands refuse its certificates for those. The list names a host and a slot, and not a certificate, so it covers those from before a rotation. A slot that is given back leaves the list.
-A slot is only noted at first. Each change then asks the fleet, and withdraws the certificate once the slot's voter serves with another host's. Until then that host is not made heir of another slot of the group. A host deletes a file that is withdrawn.
+A slot is only noted at first. Each change then asks the fleet, and withdraws the certificate once the slot's voter serves with another host's. Until then that host is not made an heir in that group. A host deletes a file that is withdrawn.
 
 **Not chosen.**
 
@@ -18,6 +18,8 @@ A slot is only noted at first. Each change then asks the fleet, and withdraws th
 | raise the host's generation | its other voters would be refused until it had taken the change |
 | go by `fleet.toml` alone | a voter with an old file would refuse every voter that had moved since |
 
+The first version let such a host be heir of its own former slot. After `host remove --gone` in a power cut, a witness's roll call then waited for the dead host, which `TestADeadHostIsRemovedAfterAPowerCutInTheMiddleOfAMove` showed.
+
 **Cost.** A change that drops a certificate looks at its group first. Nothing is withdrawn until `upgrade --finish`, since release 7 could give a slot back and leave it listed.
 
 **What is left.** A certificate that release 7 dropped is on no list, and takes `rotate authority`. After an edit, an outage or a shrink, one lasts until the next change at which its slot is served.
@@ -25,4 +27,4 @@ An heir's host can be given another slot's second home, and then has both until 
 
 **The lead on `host revoke`** was wrong. `RevokeHost` counts homes, but the command first calls `CheckRevocation`, which counts the roster's seats, and so the heirs that serve.
 
-**Tests.** `TestACertificateStopsWorkingOnceItsHostHasGivenTheSlotUp`, `TestAHostIsNoHeirWhileItMayHoldAnotherSlot`, `TestAMergeKeepsACertificateWithdrawn` and `TestASlotHasLeftAHostOnlyOnceItIsServedWithAnothersCertificate`.
+**Tests.** `TestACertificateStopsWorkingOnceItsHostHasGivenTheSlotUp`, `TestAHostIsNoHeirWhileItMayStillHoldASlot`, `TestAMergeKeepsACertificateWithdrawn` and `TestASlotHasLeftAHostOnlyOnceItIsServedWithAnothersCertificate`.

@@ -43,10 +43,11 @@ func (m members) hasWithdrawn(cert *x509.Certificate) bool {
 	return false
 }
 
-// mayStillHold reports whether a host has a certificate for another slot of a voter's group that is yet to be withdrawn.
-func (m members) mayStillHold(host string, v Voter) bool {
+// mayStillHold reports whether a host has a certificate for a slot of a group that is yet to be withdrawn. It is then no heir in that
+// group, even of that slot: it may be dead, and a roll call would wait for it.
+func (m members) mayStillHold(host string, group int) bool {
 	for name, withdrawn := range m[host].Former {
-		if other, _ := parseVoter(name); !withdrawn && other.Group == v.Group && other != v {
+		if v, _ := parseVoter(name); !withdrawn && v.Group == group {
 			return true
 		}
 	}

@@ -55,13 +55,17 @@ func TestACertificateStopsWorkingOnceItsHostHasGivenTheSlotUp(t *testing.T) {
 
 func second[T any](_ T, err error) error { return err }
 
-func TestAHostIsNoHeirWhileItMayHoldAnotherSlot(t *testing.T) {
+func TestAHostIsNoHeirWhileItMayStillHoldASlot(t *testing.T) {
 	c := withSpares(t)
 	from, spare := HostOf(c.Addr(0, 0)), "f"
 	inherits := func() (slots []Voter) { return must(Load(c.Dir)).certifiedByHost()[from] }
 	moveFirstSlot(t, c, spare, false)
-	if slots := inherits(); len(slots) > 1 || len(slots) == 1 && slots[0] != (Voter{}) {
+	if slots := inherits(); len(slots) > 0 {
 		t.Errorf("it has the certificates of %v", slots)
+	}
+	moveFirstSlot(t, c, spare, true)
+	if slots := inherits(); len(slots) != 1 {
+		t.Errorf("once its voter has left, it has the certificates of %v", slots)
 	}
 }
 

@@ -185,7 +185,7 @@ func (p *heirPlan) fill(m members) {
 		cost := func(h Host) []int { return []int{p.inherits[[2]string{h.Name, home.Name}], p.load[h.Name]} }
 		best := Host{}
 		for _, h := range inZone[home.Zone] {
-			if (best.Name == "" || slices.Compare(cost(h), cost(best)) < 0) && p.checkHost(v, h) == nil && !m.mayStillHold(h.Name, v) {
+			if (best.Name == "" || slices.Compare(cost(h), cost(best)) < 0) && p.checkHost(v, h) == nil && !m.mayStillHold(h.Name, v.Group) {
 				best = h
 			}
 		}
