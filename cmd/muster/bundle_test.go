@@ -137,6 +137,14 @@ func TestStatusReportsASplitAndApplyEndsIt(t *testing.T) {
 	}
 	release := withhold(t, h.dirs...)
 	signalAll(syscall.SIGSTOP) // so that no host fetches one side before it has been given the other
+	h.Await("none can take the lock", func() error {
+		for _, up := range h.ups {
+			if !rig.IsFrozen(up.Process.Pid) {
+				return errors.New("a host has yet to stop")
+			}
+		}
+		return nil
+	})
 	release()
 	h.deliver(h.Config, h.dirs[:2]...)
 	h.deliver(other, h.dirs[2:]...)

@@ -173,8 +173,11 @@ func (p *Process) MemoryKiB(field string) (kib int64) {
 
 // Frozen reports whether every thread has stopped. One that is inside a system
 // call, such as a write, finishes it first.
-func (p *Process) Frozen() bool {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.Pid()))
+func (p *Process) Frozen() bool { return IsFrozen(p.Pid()) }
+
+// IsFrozen is Frozen for any process.
+func IsFrozen(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
 	for _, thread := range threads {
 		status, err := os.ReadFile(thread)
 		if err == nil && !strings.Contains(string(status), "State:\tT") {
