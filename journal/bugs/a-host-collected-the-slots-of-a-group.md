@@ -22,6 +22,8 @@ The first version let such a host be heir of its own former slot. After `host re
 
 **Cost.** A change that drops a certificate looks at its group first. Nothing is withdrawn until `upgrade --finish`, since release 7 could give a slot back and leave it listed.
 
+A voter with the latest files now refuses a restored witness on its former hosts in the handshake, before [the guard](old-snapshots-serve-old-data.md) is asked, and logs that. The guard remains for what release 7 parted.
+
 **What is left.** A certificate that release 7 dropped is on no list, and takes `rotate authority`. After an edit, an outage or a shrink, one lasts until the next change at which its slot is served.
 An heir's host can be given another slot's second home, and then has both until that move ends or the stand-in's site returns. The heir may be voting, so it cannot be dropped first.
 

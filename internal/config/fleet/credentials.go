@@ -102,7 +102,7 @@ func (c *Config) verify(cert *x509.Certificate, trust *trust) (Voter, error) {
 		return Voter{}, fmt.Errorf("the certificate of %v was revoked with the key of %s", v, host)
 	}
 	if trust.members.get().hasWithdrawn(cert) {
-		return Voter{}, fmt.Errorf("the certificate of %v is withdrawn, since %s has given that slot up", v, issuedTo(cert))
+		return Voter{}, fmt.Errorf("the certificate of %v on %s: %w", v, issuedTo(cert), ErrWithdrawn)
 	}
 	return v, nil
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -32,6 +33,9 @@ type slotsCheckKey struct{}
 func WithSlotsCheck(ctx context.Context, check SlotsCheck) context.Context {
 	return context.WithValue(ctx, slotsCheckKey{}, check)
 }
+
+// ErrWithdrawn is for a certificate of such a slot.
+var ErrWithdrawn = errors.New("it is withdrawn, since that host has given the slot up. If its process does not stop by itself, the host may be serving old snapshots")
 
 // hasWithdrawn reports whether a certificate is for a slot that its host has given up.
 func (m members) hasWithdrawn(cert *x509.Certificate) bool {

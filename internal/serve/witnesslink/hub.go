@@ -3,6 +3,7 @@ package witnesslink
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -171,6 +172,8 @@ func (h *hub) dial(hostPort string, d *dial) {
 		*d = dial{ended: h.loop.Now(), pause: min(max(2*d.pause, firstPause), longestPause)}
 		if err == nil {
 			h.adopt(conn, who, hostPort)
+		} else if errors.Is(err, fleet.ErrWithdrawn) {
+			h.complaints.Do(func() { h.cfg.Log.Warn("refused a link between a group and a witness", "with", hostPort, "error", err) })
 		}
 		h.tendBy(firstPause)
 	})
