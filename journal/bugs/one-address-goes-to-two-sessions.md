@@ -32,7 +32,7 @@ It costs every group's answer for a new pool. Two overlapping pools that are bot
 
 **Programs that send `POOL.CREATE` straight to a voter** made no check. The leader now makes it for them, in a `MULTI` too. It reads no further on that connection, waits for its earlier commands, and asks every group over links like its sweeper's.
 That is before the command is proposed, so no replica waits. On real processes with TLS it took about 10 ms for three groups, and 3 s to refuse while one was down.
-The Go client's own check stays, since it can wait for a group without holding up its other calls.
+The Go client's own check stays, since it can wait for a group without holding up its other calls. A leader whose sweeper cannot reach some group now creates no pool of addresses, even for a client that can.
 
 **Integers are left, and no fix is possible.** Take a pool `a` of 1 to 9 which is deleted while a session has its 1, and then a new pool `b` of 1 to 9. In one run both hold TEIDs, and `b` must be refused. In another `b` holds SEIDs, and
 release 7 documents it as right. The commands are the same, since a pool's name is all that says what its numbers are. Refusing both would let any function's deleted pool of small numbers keep every other function from starting.
