@@ -237,7 +237,8 @@ func freezeWithARepeatOnItsWay() {
 	length := func(words []string) int64 {
 		return number(direct.insist(patience, "a:"+words[1], "LLEN", "a:"+words[1]))
 	}
-	c.exchange(patience, pushes...) // which connects to every leader
+	c.exchange(patience, []string{"CLIENT", "UNORDERED"}) // or each push would wait for a reply that is lost
+	c.exchange(patience, pushes...)                       // which connects to every leader
 	heal := deafenProxy("drop")
 	c.send(patience, pushes...)
 	for _, words := range pushes {
