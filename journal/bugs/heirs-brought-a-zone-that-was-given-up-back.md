@@ -50,3 +50,4 @@ That is so with U2 alone dark, by the promise of [six slots](../six-slots.md), w
 With U2 and D3 both dark and unmarked, no document promises a restart. A rule could wait there, and would then take three restored data hosts and not two, which one snapshot of a zone gives just as easily.
 
 One more case comes from reading. The second zone can seat an heir in the first while both of the witness's voters there are cut off from it, and the groups' are not. If that heir's host is then off during the take-over, neither of those two knows of it.
+The likely fix is to vouch for an heir only once the first zone's other voter has stored its seat. It would leave the heir unvouched while that voter is down, and has not been modelled or tried.

@@ -24,7 +24,7 @@ The one of clones in a take-over plans again, since a confirmation is good once.
 All are from reading, unless they name a run.
 
 - With both records in doubt, `chooseSet` uses one tail, which may be the shorter.
-- A host that is paused during `site return` may lead without waiting for the second zone.
+- A host that is paused during `site return` may lead without waiting for the second zone. In one run it had the new files, and waited, within a quarter of a second of waking. `status` failed until then.
 - With three voters in the first zone, one in the second and one in a third, the last counts as the first zone's in a roll call. That is [fixed](../bugs/no-take-over-on-the-way-to-three-zones.md).
 - A keeper of heirs may set true files aside on the word of an era that was given up.
 - A salvage at level 8 closes the way back to release 7 with no warning, and some unused files get no "Not used" line.
