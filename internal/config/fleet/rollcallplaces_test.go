@@ -46,7 +46,7 @@ func crossedBesideSix() *Config {
 func TestAWitnessThatTheSecondZoneCanBlockCountsTheOthers(t *testing.T) {
 	c, moved := toThirdZone(crossedBesideSix(), witness.Group(0))
 	if inFirstZone := c.RollCallPlaces(witness.Group(0)).InFirstZone; inFirstZone == nil || !inFirstZone(moved) {
-		t.Error("with three voters of six in the second zone, it does not count the others")
+		t.Error("[stale-read] with three voters of six in the second zone, it does not count the others")
 	}
 }
 
