@@ -94,7 +94,7 @@ func (s *site) expectRestored(bulk int, versions []int64) {
 
 func (s *site) backUp(flags ...string) (folder string) {
 	folder = filepath.Join(s.EmptyDir(), "backup")
-	if !slices.Contains(flags, "--recipient") {
+	if s.Config.EncryptBackups && !slices.Contains(flags, "--recipient") {
 		flags = append(flags, "--unencrypted")
 	}
 	s.MustRun("backup", append([]string{"--to", folder}, flags...)...)
