@@ -9,3 +9,10 @@ In random runs of one group, the simulated operator confirmed every plan, whatev
 
 The manual says to power such a witness off first, so the test was wrong. The size of the witness plays no part: [seed 730003725](../runs/fresh-seeds-before-the-last-fixes.md) did the same with five slots.
 No check has changed, and no run is excused. All three seeds pass, each on the code on which it failed. A model made this change, and no second reader has checked it.
+
+## A later reading
+
+A second model agrees. In seed 349 the operator's false word let old voters serve, which is the stated limit. In the other two it ended in a latch, which is safe, and only the referee's demand for progress failed.
+As a trial, the operator was made to name live witnesses again, and to choose the last copy of a fork in place of the first. Seeds 1 to 400 of `TestRandomWithWitnesses` all passed, with eleven such plans. So the change takes little out of the search.
+
+No fork came up in those seeds, nor in seven minutes of `TestRandomMoves`. **So the choice of a copy hides nothing, but random runs hardly test forks at all.** Scripts do, in `forks_test.go` and `rivalcopies_test.go`.
