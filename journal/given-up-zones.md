@@ -40,3 +40,7 @@ A simpler design had the witness hold back its reply to a Take. The data group w
 - A group of a crossed fleet that has lost its majority waits, with no latch, while three of those five disks or both of the witness's are silent. `site lose` of the zone or of those hosts ends that. A serving group only waits to replace a lost record.
 - A founding waits for its Take to cross between the zones, and for up to 100 ms more.
 - If the west is lost between a Take and its founding, `site lose west` refuses, and it takes `recover --all` with `--dead`. So it does if the eastern data disks are all from an earlier era, or if every eastern host of a witness is lost too.
+
+## The random runs
+`TestRandomBesideAZoneThatWasGivenUp` and `TestRandomWithSlotsInTwoPlaces` have heirs, stand-ins, `site lose` and `site return` beside clones and restored disks, and each has a mutant. The simulator does not run the commands' choice of hosts, so it cannot show a stand-in that uncrosses the zones.
+The outside check's `two-sites` boots restored data disks beside a zone that was given up. In one run with this rule taken out, it reported that zone as ready, and promises 2 and 3 as broken. It has no clones, and heirs only in three zones.
