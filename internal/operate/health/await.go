@@ -2,11 +2,14 @@ package health
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 )
 
@@ -15,23 +18,33 @@ type Progress func(*Report) error
 
 // Await waits until the given groups, or with none all groups and witnesses, are healthy.
 func Await(ctx context.Context, c *admin.Client, numbers ...int) error {
-	return AwaitEach(ctx, c, numbers, func(*Report) error { return nil }, func(pending []*admin.Group) ([]*admin.Group, error) {
-		return slices.DeleteFunc(pending, func(g *admin.Group) bool { return g.Health == admin.Healthy }), nil
-	})
+	return AwaitEach(ctx, c, numbers, func(*Report) error { return nil }, unhealthy)
+}
+
+func unhealthy(pending []*admin.Group) ([]*admin.Group, error) {
+	return slices.DeleteFunc(pending, func(g *admin.Group) bool { return g.Health == admin.Healthy }), nil
 }
 
 // AwaitChecks reports on some groups until they pass the named checks, or with none all, or patience
 // has run out. It returns the last report, which is the only one that a verdict may rest on.
+// If the folder's files change meanwhile, it goes by the new ones.
 func AwaitChecks(
 	ctx context.Context, c *admin.Client, patience time.Duration, names []string, numbers ...int,
 ) (*Report, error) {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	endIfChanged := func(*Report) error {
+		if newerFiles(c) != nil {
+			return errors.New("the files have changed")
+		}
+		return nil
+	}
 	for {
 		if waiting.Err() == nil && (len(names) == 0 || slices.Contains(names, votersCheck)) {
 			// This asks only the groups that are not whole yet. The report meets any error again.
-			_ = Await(waiting, c, numbers...)
+			_ = AwaitEach(waiting, c, numbers, endIfChanged, unhealthy)
 		}
+		c = withLatestFiles(c)
 		began := time.Now()
 		r, err := Inspect(ctx, c, numbers...)
 		if err != nil || len(r.Failed(names...)) == 0 || waiting.Err() != nil {
@@ -39,6 +52,26 @@ func AwaitChecks(
 		}
 		admin.Pause(waiting, admin.RestAfter(began))
 	}
+}
+
+// newerFiles returns the folder's configuration if that is sound, and is not the client's.
+func newerFiles(c *admin.Client) *fleet.Config {
+	if f, err := fleet.Load(c.Config.Dir); err == nil && !reflect.DeepEqual(f, c.Config) {
+		return f
+	}
+	return nil
+}
+
+// withLatestFiles returns the client, or closes it and returns one for [newerFiles].
+func withLatestFiles(c *admin.Client) *admin.Client {
+	f := newerFiles(c)
+	if f == nil {
+		return c
+	}
+	c.Close()
+	next := admin.NewClient(f)
+	next.Caller.Plain = c.Caller.Plain
+	return next
 }
 
 // AwaitEach looks at groups again and again, until step leaves none pending.

@@ -3,11 +3,9 @@ package health
 import (
 	"context"
 	"maps"
-	"reflect"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 )
 
@@ -59,10 +57,7 @@ func (a *Activity) Add(other Activity) {
 func Watch(ctx context.Context, c *admin.Client, every time.Duration, numbers []int, show func(*Report, *Sample) error) error {
 	var m sampler
 	for {
-		if f, err := fleet.Load(c.Config.Dir); err == nil && !reflect.DeepEqual(f, c.Config) {
-			c.Close()
-			c = admin.NewClient(f) // fleet.toml has changed
-		}
+		c = withLatestFiles(c)
 		watched := numbers
 		if len(watched) == 0 {
 			watched = c.EveryGroupAndWitness()
