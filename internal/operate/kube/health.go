@@ -14,12 +14,21 @@ import (
 // would not do, since it calls the pods of a dead node ready for most of a minute.
 // It also returns the voters that serve, but are behind.
 func (r *Rollout) serving(ctx context.Context, pods ...pod) (serving map[fleet.Voter]bool, behind []fleet.Voter, err error) {
-	args := []string{"exec", "-n", r.namespace, "operator-0", "--", "muster", "status", "--json"}
+	if r.operator == "" {
+		r.operator, err = findOperator(ctx, r.namespace)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	args := []string{"exec", "-n", r.namespace, r.operator, "--", "muster", "status", "--json"}
 	for _, p := range pods {
 		args = append(args, fmt.Sprintf("--%s=%d", p.Kind(), p.Number()))
 	}
 	var report struct{ Groups, Witnesses []admin.Group }
 	err = kubectlJSON(ctx, &report, args...)
+	if err != nil {
+		r.operator = ""
+	}
 	serving = map[fleet.Voter]bool{}
 	for _, g := range slices.Concat(report.Groups, report.Witnesses) {
 		for slot, p := range g.Slots {

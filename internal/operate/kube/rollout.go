@@ -31,6 +31,7 @@ type Rollout struct {
 
 	cluster   *Cluster
 	namespace string
+	operator  string // the pod that last answered, if any
 }
 
 // Run returns nil only if every voter serves, and has the manifests' form.
@@ -149,13 +150,24 @@ func (r *Rollout) updateTheRest(ctx context.Context) error {
 	}
 	return r.until(ctx, func(ctx context.Context) error {
 		states, err := podsOf(ctx, r.namespace, "app=muster-operator")
-		for _, s := range states {
-			if s.outdated && s.trouble != "" { // a StatefulSet would wait for ever for it to become ready first
-				err = errors.Join(err, remove(ctx, s))
-			}
-		}
-		return errors.Join(err, checkReady(states))
+		stuck, wait := judgeOperators(states, len(r.cluster.Sites.That(fleet.Lost)) > 0)
+		return errors.Join(err, remove(ctx, stuck...), wait)
 	})
+}
+
+// judgeOperators returns the operator's pods that their StatefulSet would never replace, since it waits for each to become ready,
+// and an error unless all are ready and up to date. Each needs a zone to itself, so while a site is lost, one may have no node.
+func judgeOperators(states []podState, hasLostSite bool) (stuck []podState, _ error) {
+	needed := states
+	if i := slices.IndexFunc(states, func(s podState) bool { return s.unschedulable && !s.outdated }); hasLostSite && i >= 0 && len(states) > 1 {
+		needed = slices.Delete(slices.Clone(states), i, i+1)
+	}
+	for _, s := range needed {
+		if s.outdated && (s.trouble != "" || len(needed) < len(states)) {
+			stuck = append(stuck, s)
+		}
+	}
+	return stuck, checkReady(needed)
 }
 
 // replace takes one wave, and returns how many of its pods it has replaced.

@@ -44,3 +44,25 @@ func TestARolloutRefusesManifestsThatItCannotApplyVoterByVoter(t *testing.T) {
 	}
 	require.ErrorSays(t, (&Rollout{Fleet: f, Manifests: whole.Bytes()}).Run(t.Context()), `"kubectl": executable file not found`)
 }
+
+func TestARolloutBesideALostZoneNeedsOnlyOneOperatorsPod(t *testing.T) {
+	pending, ready := podState{name: "operator-1", trouble: "Pending", unschedulable: true}, podState{name: "operator-0"}
+	old := podState{name: "operator-0", outdated: true}
+	for _, c := range []struct {
+		states      []podState
+		hasLostSite bool
+		stuck       []podState
+		isDone      bool
+	}{
+		{[]podState{ready, pending}, true, nil, true},
+		{[]podState{pending, ready}, true, nil, true},
+		{[]podState{old, pending}, true, []podState{old}, false},
+		{[]podState{pending, pending}, true, nil, false},
+		{[]podState{old, {trouble: "ErrImagePull"}}, true, nil, false},
+		{[]podState{old, pending}, false, nil, false},
+	} {
+		if stuck, err := judgeOperators(c.states, c.hasLostSite); !slices.Equal(stuck, c.stuck) || (err == nil) != c.isDone {
+			t.Errorf("%+v: it deletes %v, and says %v", c, stuck, err)
+		}
+	}
+}
