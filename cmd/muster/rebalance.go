@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/sites"
 	"example.com/muster/internal/operate/upkeep"
 )
 
@@ -143,6 +144,9 @@ func (c *relocateFlags) carryOut(ctx context.Context, r *upkeep.Relocator, from 
 		return resume(err)
 	}
 	after, err := fleet.Load(from.Dir)
+	if err == nil && after.Crossing().Exists() { // no zone has all the writes until the voters act on that
+		_, err = (&sites.Operator{Platform: &sites.Hosts{Config: after}, Patience: r.Patience, Say: r.Say}).AwaitInForce(ctx)
+	}
 	if err == nil && from.SharesSeveralHosts() && !after.WitnessesShareHosts() {
 		fmt.Println("The witnesses have left the groups' hosts. Delete every earlier snapshot and image of those hosts: " +
 			"they hold the witnesses too, so they would serve their old data if they were restored.")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 
 	"github.com/pelletier/go-toml/v2"
 )
@@ -21,10 +22,15 @@ type Cluster struct {
 	Nodes map[string]string `toml:"nodes,omitempty"`
 }
 
-// On returns the configuration as it is on a cluster.
+// On returns the configuration as it is on a cluster. The two are written by different commands and reach a pod at
+// different times, so it leaves out the second homes of slots that are not in service, as after a shrink.
 func (c *Config) On(cluster Cluster) (*Config, error) {
 	next := *c
-	next.Sites, next.SecondHomes, next.nodes = cluster.Sites, cluster.SecondHomes, cluster.Nodes
+	next.Sites, next.SecondHomes, next.nodes = cluster.Sites, maps.Clone(cluster.SecondHomes), cluster.Nodes
+	maps.DeleteFunc(next.SecondHomes, func(name, _ string) bool {
+		v, isSlot := parseVoter(name)
+		return isSlot && c.HasVoter(v) != nil
+	})
 	if len(cluster.Zones) > 0 {
 		next.Zones = cluster.Zones
 	}

@@ -74,6 +74,11 @@ type Process struct {
 
 func (p Process) Is(state voter.State) bool { return p.Condition == Condition(state) }
 
+// HasOtherLayout reports whether a process that runs says that its [fleet.Layout] has another digest.
+func (p Process) HasOtherLayout(digest string) bool {
+	return p.Status.Layout != "" && p.Status.Layout != digest
+}
+
 func (p Process) Runs() bool   { return p.Condition != Down }
 func (p Process) Serves() bool { return p.Condition.Serving() }
 

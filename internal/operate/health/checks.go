@@ -255,7 +255,7 @@ func (in *inspection) layout() (Result, []admin.Problem) {
 		return failedBy([]admin.Problem{{Group: admin.WholeFleet, Health: admin.Degraded, What: err.Error()}})
 	}
 	return failedBy(in.byHost(
-		func(p admin.Process) bool { return p.Status.Layout != "" && p.Status.Layout != want.Digest },
+		func(p admin.Process) bool { return p.HasOtherLayout(want.Digest) },
 		"using another fleet.toml or routes.pub than this folder's",
 		admin.LayoutAdvice))
 }

@@ -26,6 +26,13 @@ const (
 // A Cluster is where a fleet's pods ran at one moment, and what `muster site` had said of those places.
 type Cluster struct {
 	fleet.Cluster
+	// Record is what the pods are to read, which has them where they were when it was written.
+	Record fleet.Cluster
+	// Usable has the nodes that have voters, or could be given stand-ins.
+	Usable []Node
+	// Unplaced means that some stand-in has no node yet, so Nodes has the one that was planned.
+	Unplaced bool
+
 	config    *fleet.Config // on that cluster
 	namespace string
 	version   string // of sitesMap
@@ -59,7 +66,13 @@ func ReadCluster(ctx context.Context, f *fleet.Config) (*Cluster, error) {
 		}
 		next, _ = c.placedBy(append(objects, volumes.Items...))
 	}
-	return c.with(next)
+	c, err = c.with(next)
+	c.Usable = nodesIn(objects, next)
+	for _, addr := range c.config.SecondHomes {
+		isPlaced := slices.ContainsFunc(objects, func(o placed) bool { return o.Metadata.Name == podAt(addr) && o.Spec.NodeName != "" })
+		c.Unplaced = c.Unplaced || !isPlaced && !c.config.IsLost(fleet.HostOf(addr))
+	}
+	return c, err
 }
 
 // readRecord returns the cluster as `muster site` last left it.
@@ -84,13 +97,15 @@ func readRecord(ctx context.Context, f *fleet.Config) (*Cluster, error) {
 	if err := toml.Unmarshal([]byte(found.Data[path.Base(fleet.ClusterFile)]), &record); err != nil {
 		return nil, fmt.Errorf("the ConfigMap %s is not as `muster site` wrote it: %w", sitesMap, err)
 	}
-	c.version = found.Metadata.ResourceVersion
+	c.Record, c.version = record, found.Metadata.ResourceVersion
 	return c.with(record)
 }
 
 func (c *Cluster) with(record fleet.Cluster) (*Cluster, error) {
 	config, err := c.config.On(record)
-	return &Cluster{record, config, c.namespace, c.version}, err
+	next := *c
+	next.Cluster, next.config = record, config
+	return &next, err
 }
 
 // placed has the fields of a node, a pod or a volume that say where it is.
@@ -104,12 +119,20 @@ type placed struct {
 		NodeName     string
 		ClaimRef     struct{ Namespace, Name string }
 		NodeAffinity struct {
-			Required struct {
-				NodeSelectorTerms []struct{ MatchExpressions []requirement }
+			Required struct{ NodeSelectorTerms []term }
+		} // a volume's
+
+		NodeSelector        map[string]string
+		Taints, Tolerations []taint
+		Affinity            struct {
+			NodeAffinity struct {
+				RequiredDuringSchedulingIgnoredDuringExecution struct{ NodeSelectorTerms []term }
 			}
 		}
 	}
 }
+
+type term struct{ MatchExpressions []requirement }
 
 type requirement struct {
 	Key      string   `json:"key"`
@@ -193,15 +216,34 @@ func (c *Cluster) Change(ctx context.Context, sites fleet.Sites, start map[fleet
 }
 
 func (c *Cluster) changed(sites fleet.Sites, start map[fleet.Voter]fleet.Host, stop []fleet.Voter) (*Cluster, error) {
-	next := fleet.Cluster{Sites: sites, SecondHomes: c.config.Stayed(stop...).SecondHomes, Zones: c.Zones, Nodes: maps.Clone(c.Nodes)}
+	next := fleet.Cluster{Sites: sites, SecondHomes: map[string]string{}, Zones: maps.Clone(c.Zones), Nodes: maps.Clone(c.Nodes)}
+	maps.Copy(next.SecondHomes, c.SecondHomes)
+	for _, v := range stop {
+		delete(next.SecondHomes, v.String())
+	}
 	for v, place := range start {
 		if err := c.config.HasVoter(v); err != nil {
 			return nil, err
 		}
 		addr := c.newStandInAddr(v)
 		next.SecondHomes[v.String()], next.Nodes[fleet.HostOf(addr)] = addr, place.Name
+		if nodes := next.Zones[place.Zone]; len(nodes) > 0 && !slices.Contains(nodes, place.Name) { // it was spare
+			next.Zones[place.Zone] = append(slices.Clone(nodes), place.Name)
+		}
 	}
-	return c.with(next)
+	after, err := c.with(next)
+	if err == nil && len(after.config.SecondHomes) < len(next.SecondHomes) { // the record would lack their nodes
+		err = fmt.Errorf("a group has stand-ins, and is not in service in %s: apply that folder's manifests, or use the fleet's latest folder", c.config.Dir)
+	}
+	return after, err
+}
+
+// PromptKubelets has them pass on the record now. A kubelet updates a pod's files when the pod changes, and otherwise
+// about once a minute. A failure costs only that time, so it is not reported.
+func (c *Cluster) PromptKubelets(ctx context.Context) {
+	for _, namespace := range namespaces(c.config, c.namespace) {
+		_, _ = kubectl(ctx, nil, "annotate", "pod", "--overwrite", "-n", namespace, "-l", "app in (muster,muster-operator)", "muster.internal/sites="+c.version)
+	}
 }
 
 func (c *Cluster) writeRecord(ctx context.Context) error {

@@ -131,3 +131,48 @@ func TestARolloutStopsNoVoterWhileAnotherOfItsGroupIsBehind(t *testing.T) {
 	require.ErrorSays(t, checkUpToDate(wave, serving, []fleet.Voter{{Slot: 3}}), "g0-s3 is behind")
 	check(t, checkUpToDate(wave, serving, []fleet.Voter{firstVoter, {Group: 1, Slot: 3}}))
 }
+
+func TestAShrinkBesideAStandInLeavesFilesThatAVoterStartsOn(t *testing.T) {
+	f, retired := newFleet(t), fleet.Voter{Group: 1}
+	c, err := withANodeLost(t, f).changed(fleet.Sites{"n1": fleet.Lost, "n2": fleet.Lost}, map[fleet.Voter]fleet.Host{retired: {Name: "n3"}}, nil)
+	check(t, err)
+	c.config, err = f.Resized(f.Voters[:1], nil)
+	check(t, err)
+	c, err = c.with(c.Cluster)
+	check(t, err)
+	if len(c.config.SecondHomes) != 1 || c.config.SecondHome(firstVoter) == "" {
+		t.Errorf("the second homes are %v", c.config.SecondHomes)
+	}
+	_, err = c.changed(c.Sites, nil, nil) // the operator's pod still has that group, so this folder may be an old copy
+	require.ErrorSays(t, err, "latest folder")
+	_, err = c.changed(c.Sites, nil, []fleet.Voter{retired})
+	check(t, err)
+}
+
+func TestANodeTakesOnlyTheVotersThatTheManifestsAllowThere(t *testing.T) {
+	f, err := fleet.Init(t.TempDir(), withWitnesses(1))
+	check(t, err)
+	data, witnesses := decodeBoth(t, f, Options{WitnessNodes: "muster=witness", StorageClass: "fast", WitnessStorageClass: "plain"})
+	var objects []placed
+	add := func(text []byte, err error) {
+		objects = append(objects, placed{})
+		check(t, err, yaml.Unmarshal(text, &objects[len(objects)-1]))
+	}
+	for _, set := range []*apps.StatefulSet{get[*apps.StatefulSet](data, "g0-s0"), get[*apps.StatefulSet](witnesses, "w0-s0")} {
+		add(json.Marshal(object{"kind": "Pod", "metadata": set.Spec.Template.ObjectMeta, "spec": set.Spec.Template.Spec}))
+	}
+	const down = "{key: node.kubernetes.io/unreachable, effect: NoSchedule}"
+	for _, n := range [][4]string{
+		{"n1", "east", "", down}, {"n2", "east", "muster: witness"}, {"spare", "east"}, {"down", "east", "", down}, {"elsewhere", "north"},
+	} {
+		add(fmt.Appendf(nil, "{kind: Node, metadata: {name: %s, labels: {%s: %s, %s}}, spec: {taints: [%s]}}", n[0], zoneLabel, n[1], n[2], n[3]), nil)
+	}
+	got := nodesIn(objects, fleet.Cluster{Nodes: map[string]string{"a": "n1", "b": "n2"}, Zones: map[string][]string{"east": {"n1", "n2"}}})
+	if want := []Node{
+		{Host: fleet.Host{Name: "n1", Zone: "east"}, BarsWitnesses: true},
+		{Host: fleet.Host{Name: "n2", Zone: "east"}, BarsGroups: true},
+		{Host: fleet.Host{Name: "spare", Zone: "east"}, BarsWitnesses: true, Spare: true},
+	}; !slices.Equal(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -27,6 +27,8 @@ type Cost struct {
 	Majorities Count `json:"majorities"`
 	// Exposed could lose saved writes.
 	Exposed Count `json:"could_lose_writes,omitzero"`
+	// Pending says why, if the layout would protect some of those once it was in force.
+	Pending string `json:"pending,omitzero"`
 }
 
 // A Count is of data groups and of witnesses.
@@ -81,6 +83,9 @@ func (l *Layout) CostOf(site string) Cost {
 		c.Stopped.add(g, loss.Stops())
 		c.Bare.add(g, !loss.Stops() && loss.Left == g.shape().Quorum())
 		c.Majorities.add(g, g.shape().Blocks(placement[g.Number].In(site)))
+		if row := placement[g.Number]; g.Pending != nil && row.Near != "" && !loss.TakesWrites && row.Shape().Commits(row.In(site)) {
+			loss.TakesWrites, c.Pending = true, g.Pending.Error()
+		}
 		c.Exposed.add(g, loss.TakesWrites)
 	}
 	return c

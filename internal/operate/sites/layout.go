@@ -14,6 +14,8 @@ import (
 // A Layout is a fleet as the decisions see it. A [Platform] says where things should run, and observe adds what they do.
 type Layout struct {
 	Places []Place
+	// Spares are machines that may be given stand-ins, and are otherwise no part of the fleet.
+	Spares []Place
 	Sites  fleet.Sites
 	// Crossing is set in a fleet of two zones, and until its last group has been spread over three.
 	Crossing fleet.Crossing
@@ -28,6 +30,8 @@ type Layout struct {
 	Groups []*Group
 
 	config *fleet.Config
+	// recorded, if set, is what the voters are to read. On Kubernetes config differs from that, since it has the pods where they are now.
+	recorded *fleet.Config
 	// unused are left out of Groups, since they are new or retired. They may have got stand-ins while no witness could show that.
 	unused []*Group
 }
@@ -55,6 +59,8 @@ type Group struct {
 	LeftOut bool
 	// Behind is an error if it has a voter that is not up to date.
 	Behind error
+	// Pending is an error if it does not yet act on the layout.
+	Pending error
 }
 
 // A Condition is what a group is doing.

@@ -30,6 +30,7 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 		all = c.LookGently(ctx, numbers)
 	}
 	unused := outOfUse(ctx, c, all)
+	recorded, _ := cmp.Or(l.recorded, c.Config).Layout() // without routes.pub it matches no voter's, which is the safe side
 	for i, seen := range all {
 		g := l.Groups[i]
 		if slices.Contains(unused, g.Number) {
@@ -38,6 +39,7 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 			kept = append(kept, g)
 		}
 		g.Condition, g.Behind = conditionOf(seen), seen.CheckUpToDate()
+		g.Pending = checkInForce(c.Config, recorded.Digest, seen)
 		g.Era, g.LacksRecord = seen.Era, seen.LacksRecord()
 		g.Stuck = slices.ContainsFunc(seen.Running(), func(p admin.Process) bool { return slices.ContainsFunc(p.Status.Doubts, evidence.DoubtKind.Lasts) })
 		g.Slots = append(g.Slots, make([]Slot, max(len(seen.Slots)-len(g.Slots), 0))...) // it may have been widened meanwhile

@@ -81,7 +81,8 @@ func (o *Operator) Drain(ctx context.Context, site string) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	return o.drive(ctx, nil, func(l *Layout, g *Group) (Step, error) { return l.NextToDrain(g, site) })
+	_, err = o.drive(ctx, nil, func(l *Layout, g *Group) (Step, error) { return l.NextToDrain(g, site) })
+	return o.inForce(ctx, err)
 }
 
 // Lose makes the fleet do without a site. It restarts each witness that the loss keeps down, and seats stand-ins.
@@ -100,7 +101,8 @@ func (o *Operator) Lose(ctx context.Context, site string) (*Layout, error) {
 		return nil, err
 	}
 	o.urgent, l.Urgent = false, false
-	return o.makeUpFor(ctx, l, site)
+	_, err = o.makeUpFor(ctx, l, site)
+	return o.inForce(ctx, err)
 }
 
 // LoseAll is Lose for several sites, as when a witness lacks more than one host. Losing each alone would wait for the others.
@@ -112,7 +114,8 @@ func (o *Operator) LoseAll(ctx context.Context, sites ...string) (*Layout, error
 	if err != nil {
 		return nil, err
 	} else if after := l.without(sites...); !after.hasLostOneOfTwo() {
-		return o.makeUpFor(ctx, after, strings.Join(sites, " "))
+		_, err = o.makeUpFor(ctx, after, strings.Join(sites, " "))
+		return o.inForce(ctx, err)
 	}
 	return nil, errors.New("a whole zone of two is lost by a plan, so name just one site at a time")
 }
@@ -135,11 +138,12 @@ func (o *Operator) makeUpFor(ctx context.Context, l *Layout, site string) (*Layo
 	if err := o.startStandIns(ctx, l, site); err != nil {
 		return nil, err
 	}
-	planAgain := func(l *Layout) error { // a witness that stops meanwhile needs more stand-ins, and so does a group that is left out
+	// A witness that stops meanwhile needs more stand-ins. So does a group that is left out, or whose stand-in has got another node than was planned.
+	planAgain := func(l *Layout) (bool, error) {
 		if len(l.StandIns()) == 0 || !l.isAllHeard() && len(o.leftOut) == 0 {
-			return nil
+			return false, nil
 		}
-		return o.startStandIns(ctx, l, site)
+		return true, o.startStandIns(ctx, l, site)
 	}
 	l, err := o.drive(ctx, planAgain, (*Layout).NextAfterLoss)
 	if !errors.Is(err, errUnconfirmed) {
@@ -232,7 +236,7 @@ func (o *Operator) Return(ctx context.Context, site string) (*Layout, error) {
 	if running := upkeep.AwaitStop(ctx, o.client, relieved); len(running) > 0 {
 		o.Report("superseded stand-ins still run at %s, and can do no harm", admin.FirstFew(running))
 	}
-	return l.with(site, fleet.InService), ctx.Err()
+	return o.inForce(ctx, ctx.Err())
 }
 
 // seatAll gives a site its slots back. A stand-in is recalled last, since its host no longer restarts it from then on.
@@ -256,20 +260,24 @@ func (o *Operator) seatAll(ctx context.Context, site string) (*Layout, error) {
 // A rule returns a group's next step, as those in steps.go do.
 type rule func(*Layout, *Group) (Step, error)
 
-// drive takes every group's steps, until a look at the whole fleet shows that none is left. It shows each such look to review, if that is set.
-func (o *Operator) drive(ctx context.Context, review func(*Layout) error, next rule) (*Layout, error) {
+// drive takes every group's steps, until a look at the whole fleet shows that none is left.
+// It shows each such look to review, if that is set. If review changes the fleet, that look is not the last.
+func (o *Operator) drive(ctx context.Context, review func(*Layout) (changed bool, _ error), next rule) (*Layout, error) {
 	for progressed, onlyWitnesses := time.Now(), false; ; {
 		began := time.Now()
 		o.skipsLost = o.confirmed != nil && began.Sub(progressed) < settleTime // after that, the zone may be back, and be leading
 		l, err := o.look(ctx, onlyWitnesses)
-		rest := admin.RestAfter(began)
+		rest, changed := admin.RestAfter(began), false
 		if err == nil && review != nil && !onlyWitnesses {
-			err = review(l)
+			changed, err = review(l)
 		}
 		if err != nil {
 			return nil, err
 		}
 		steps, wait, hopeless := l.nextSteps(next)
+		if changed && wait == nil {
+			wait = errors.New("some stand-ins have yet to start")
+		}
 		if len(steps) == 0 && wait == nil && !onlyWitnesses {
 			return l, hopeless
 		}

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
@@ -28,25 +29,29 @@ const requestMark = "\x1e"
 type request struct{ Change *Change }
 
 type reply struct {
-	Cluster fleet.Cluster
-	// Revision is that of the record which has the sites.
+	// Cluster has the pods where they are now, and Record is what they are to read.
+	Cluster, Record fleet.Cluster
+	// Revision is that of the record.
 	Revision string
+	Nodes    []kube.Node
+	// Unplaced means that the scheduler has yet to choose a stand-in's node.
+	Unplaced bool
 	Error    string
 }
 
-// rereadEvery spares the API server, which lists every pod for each reply.
-const rereadEvery = 10 * time.Second
+// rereadEvery spares the API server, which lists every pod for each reply. rereadUnplaced applies while a plan rests on a guess.
+const rereadEvery, rereadUnplaced = 10 * time.Second, time.Second
 
 // Pods is the Platform of a fleet on Kubernetes.
 type Pods struct {
 	requests io.Writer
 	replies  *json.Decoder
+	folder   *fleet.Config
 
 	// These are from the last reply.
-	cluster  fleet.Cluster
-	revision string
-	config   *fleet.Config
-	replied  time.Time
+	last    reply
+	config  *fleet.Config
+	replied time.Time
 }
 
 // NewPods returns the platform of a command whose input and output lead to a [Relay].
@@ -59,26 +64,39 @@ func NewPods(ctx context.Context, f *fleet.Config, in io.Reader, out io.Writer) 
 		cancel()
 		copied.CloseWithError(err)
 	}()
-	return ctx, &Pods{requests: out, replies: json.NewDecoder(replies), config: f}
+	return ctx, &Pods{requests: out, replies: json.NewDecoder(replies), folder: f, config: f}
 }
 
 // Layout has a place for each node that has one of the voters' pods.
 func (p *Pods) Layout(context.Context) (*Layout, *fleet.Config, error) {
-	if time.Since(p.replied) > rereadEvery {
+	if age := time.Since(p.replied); age > rereadEvery || p.last.Unplaced && age > rereadUnplaced {
 		if err := p.ask(request{}); err != nil {
 			return nil, nil, err
 		}
 	}
 	c := p.config
-	l := &Layout{Sites: c.Sites, Revision: p.revision, Crossing: c.Crossing(), Unpinned: c.CheckPinned(), Groups: groupsIn(c), config: c}
-	for _, node := range slices.Compact(slices.Sorted(maps.Values(p.cluster.Nodes))) {
-		l.Places = append(l.Places, Place{fleet.Host{Name: node, Zone: c.ZoneOf(node)}, true, true})
+	recorded, err := p.folder.On(p.last.Record)
+	l := &Layout{Sites: c.Sites, Revision: p.last.Revision, Crossing: c.Crossing(), Unpinned: c.CheckPinned(), Groups: groupsIn(c), config: c, recorded: recorded}
+	nodes := map[string]kube.Node{}
+	for _, n := range p.last.Nodes {
+		nodes[n.Name] = n
+		if n.Spare {
+			l.Spares = append(l.Spares, Place{n.Host, !n.BarsGroups, !n.BarsWitnesses})
+		}
 	}
-	return l, c, nil
+	for _, name := range slices.Compact(slices.Sorted(maps.Values(p.last.Cluster.Nodes))) {
+		l.Places = append(l.Places, Place{fleet.Host{Name: name, Zone: c.ZoneOf(name)}, !nodes[name].BarsGroups, !nodes[name].BarsWitnesses})
+	}
+	return l, c, err
 }
 
-// Apply has the relay make a change.
+// Apply has the relay make a change. That also stops the stand-ins of any group that a shrink has retired.
 func (p *Pods) Apply(_ context.Context, change Change) error {
+	for v := range fleet.VotersOf(p.config.Groups, len(p.config.Voters)) {
+		if p.last.Cluster.SecondHomes[v.String()] != "" {
+			change.Stop = append(change.Stop, v)
+		}
+	}
 	return p.ask(request{&change})
 }
 
@@ -96,17 +114,20 @@ func (p *Pods) ask(q request) error {
 	} else if r.Error != "" {
 		return errors.New(r.Error)
 	}
-	p.replied, p.revision = time.Now(), r.Revision
-	if !reflect.DeepEqual(r.Cluster, p.cluster) { // a new configuration costs new connections
-		p.cluster = r.Cluster
+	if !reflect.DeepEqual(r.Cluster, p.last.Cluster) { // a new configuration costs new connections
 		p.config, err = p.config.On(r.Cluster)
 	}
+	p.replied, p.last = time.Now(), r
 	return err
 }
 
 // Relay answers the requests in a command's output until that ends, and copies the rest of it to shown.
 func Relay(ctx context.Context, f *fleet.Config, output io.Reader, input, shown io.Writer) error {
 	var cluster *kube.Cluster
+	var prompts sync.WaitGroup
+	defer prompts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for lines := bufio.NewReader(output); ; {
 		line, ended := lines.ReadBytes('\n')
 		words, text, isRequest := bytes.Cut(line, []byte(requestMark))
@@ -119,7 +140,10 @@ func Relay(ctx context.Context, f *fleet.Config, output io.Reader, input, shown 
 		if next, err := carryOut(ctx, f, cluster, text); err != nil {
 			r.Error = err.Error()
 		} else {
-			cluster, r.Cluster, r.Revision = next, next.Cluster, next.Revision()
+			if cluster != nil && next.Revision() != cluster.Revision() {
+				prompts.Go(func() { next.PromptKubelets(ctx) })
+			}
+			cluster, r = next, reply{Cluster: next.Cluster, Record: next.Record, Revision: next.Revision(), Nodes: next.Usable, Unplaced: next.Unplaced}
 		}
 		if err := json.NewEncoder(input).Encode(r); err != nil {
 			return err

@@ -26,7 +26,7 @@ func (l *Layout) Recalls(site string) (planned []StandIn) {
 			if !after.isLost(s.Home) || after.hasStandInAtHome(s) || !isStray(s.place()) && !isStray(s.Second) {
 				continue
 			}
-			atHome := slices.DeleteFunc(slices.Clone(l.Places), func(place Place) bool { return place.Zone != s.Home.Zone })
+			atHome := slices.DeleteFunc(slices.Concat(l.Places, l.Spares), func(place Place) bool { return place.Zone != s.Home.Zone })
 			if place, found := p.choose(g, s.Home.Zone, atHome); found {
 				p.put(g, place)
 				planned = append(planned, StandIn{g.voter(slot), place})

@@ -95,7 +95,7 @@ func (l *Layout) StandIns() (planned []StandIn) {
 			if l.refuge(s).exists() || l.isBeyondHelp(g) || isEnough && !needsAll {
 				continue
 			}
-			if place, found := p.choose(g, s.Home.Zone, l.Places); found {
+			if place, found := p.choose(g, s.Home.Zone, slices.Concat(l.Places, l.Spares)); found {
 				p.put(g, place)
 				planned = append(planned, StandIn{g.voter(slot), place})
 			}

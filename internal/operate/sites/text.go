@@ -32,6 +32,9 @@ func (c Cost) Loss() string {
 	if c.Exposed != (Count{}) {
 		text += fmt.Sprintf(", and %v could lose saved writes", c.Exposed)
 	}
+	if c.Pending != "" {
+		text += ": " + c.Pending
+	}
 	return text + "."
 }
 

@@ -1,0 +1,120 @@
+package sites
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/admintest"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// onlyRecords is a Platform that starts nothing and tells no voter. It shows only the one data group of a fake fleet.
+type onlyRecords struct{ Hosts }
+
+func (p *onlyRecords) Layout(ctx context.Context) (*Layout, *fleet.Config, error) {
+	l, c, err := p.Hosts.Layout(ctx)
+	l.Groups = []*Group{l.group(0)}
+	l.Groups[0].Witnesses = nil
+	return l, c, err
+}
+
+func (p *onlyRecords) Apply(_ context.Context, change Change) error {
+	p.Config.Sites = change.Sites
+	for _, s := range change.Start {
+		*p.Config = *p.Config.WithSecondHomeAt(s.Voter, s.Place.Name+":9000")
+	}
+	return nil
+}
+
+// withCrossedGroup has slots 0 to 2 in the east, and the others in the west.
+func withCrossedGroup(t *testing.T, test func(*admintest.Fleet, *Operator)) {
+	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
+		c := f.Config
+		c.Zones = map[string][]string{"east": {"127.0.0.1", "127.0.0.2", "127.0.0.3"}, "west": {"127.0.0.4", "127.0.0.5"}}
+		for slot := range c.Voters[0] {
+			c.Voters[0][slot] = fmt.Sprintf("127.0.0.%d:7000", slot+1)
+		}
+		for w, row := range c.WitnessVoters {
+			for slot := range row {
+				row[slot] = fmt.Sprintf("127.0.0.%d:%d", []int{1, 2, 4, 5, 4, 5}[slot], 6000+100*w+10*slot)
+			}
+		}
+		test(f, &Operator{Platform: &onlyRecords{Hosts{Config: c}}, client: m.Client, Patience: time.Minute, Report: f.T.Logf, Say: m.Say})
+	})
+}
+
+func digestOf(f *admintest.Fleet) string {
+	l, err := f.Config.Layout()
+	require.NoError(f.T, err)
+	return l.Digest
+}
+
+func TestAZoneHasNotReturnedUntilEveryVoterActsOnThat(t *testing.T) {
+	for want, lag := range map[string]func(s *adminapi.Status){
+		"yet to reach g0-s0": func(s *adminapi.Status) { s.Layout, s.SecondSite = "old", "" },
+		"yet to reach g0-s2": func(s *adminapi.Status) {
+			if s.Slot == 2 {
+				s.Layout = "old"
+			}
+		},
+		"in both zones": func(s *adminapi.Status) { s.SecondSite = voter.CatchingUp },
+	} {
+		withCrossedGroup(t, func(f *admintest.Fleet, o *Operator) {
+			t, returned, lags := f.T, digestOf(f), true
+			f.Config.Sites = fleet.Sites{"west": fleet.Lost}
+			f.Edit = func(s *adminapi.Status) bool {
+				s.Layout, s.SecondSite = returned, voter.Protected
+				if lags {
+					lag(s)
+				}
+				return true
+			}
+			_, err := o.Return(t.Context(), "west")
+			wantError(t, err, want)
+			l, err := o.Look(t.Context())
+			require.NoError(t, err)
+			if loss := l.CostOf("east").Loss(); !strings.Contains(loss, "1 group could lose saved writes") || !strings.Contains(loss, want) {
+				t.Errorf("the status says %q", loss)
+			}
+			lags = false
+			l, err = o.Return(t.Context(), "west")
+			if require.NoError(t, err); l.CostOf("east").Exposed != (Count{}) {
+				t.Errorf("in the end it says %q", l.CostOf("east").Loss())
+			}
+		})
+	}
+}
+
+func TestADrainOrALossIsNotDoneUntilTheVotersHaveIt(t *testing.T) {
+	for _, do := range []func(*Operator, context.Context, string) (*Layout, error){(*Operator).Drain, (*Operator).Lose} {
+		withCrossedGroup(t, func(f *admintest.Fleet, o *Operator) {
+			before := digestOf(f)
+			f.Edit = func(s *adminapi.Status) bool {
+				s.Layout, s.SecondSite = before, voter.Protected
+				return s.Slot != 2
+			}
+			_, err := do(o, f.T.Context(), "127.0.0.3")
+			wantError(f.T, err, "yet to reach g0-s0")
+		})
+	}
+}
+
+func TestALossIsNotDoneBeforeItsLastStandInsServe(t *testing.T) {
+	withCrossedGroup(t, func(f *admintest.Fleet, o *Operator) {
+		f.Edit = func(s *adminapi.Status) bool { return s.Slot != 1 && s.Slot != 2 }
+		planned := &Layout{Sites: fleet.Sites{"127.0.0.2": fleet.Lost, "127.0.0.3": fleet.Lost}} // which foresaw no stand-in
+		_, err := o.makeUpFor(f.T.Context(), planned, "two hosts")
+		if !slices.ContainsFunc(f.Config.Relocations(), func(m fleet.Relocation) bool { return m.Group == 0 }) {
+			f.T.Fatal("no stand-in was started")
+		}
+		wantError(f.T, err, ":9000")
+	})
+}
