@@ -47,7 +47,7 @@ func withCrossedGroup(t *testing.T, test func(*admintest.Fleet, *Operator)) {
 				row[slot] = fmt.Sprintf("127.0.0.%d:%d", []int{1, 2, 4, 5, 4, 5}[slot], 6000+100*w+10*slot)
 			}
 		}
-		test(f, &Operator{Platform: &onlyRecords{Hosts{Config: c}}, client: m.Client, Patience: time.Minute, Report: f.T.Logf, Say: m.Say})
+		test(f, &Operator{Platform: &onlyRecords{Hosts{Config: c}}, client: m.Client, Patience: time.Second, Report: f.T.Logf, Say: m.Say})
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 // A Layout is a fleet as the decisions see it. A [Platform] says where things should run, and observe adds what they do.
 type Layout struct {
 	Places []Place
-	// Spares are machines that may be given stand-ins, and are otherwise no part of the fleet.
+	// Spares are machines that are known to be up. They may be given stand-ins, and are otherwise no part of the fleet.
 	Spares []Place
 	Sites  fleet.Sites
 	// Crossing is set in a fleet of two zones, and until its last group has been spread over three.

@@ -62,6 +62,19 @@ func TestAStandInIsPlannedOnlyForANodeThatTakesItsKind(t *testing.T) {
 	}
 }
 
+// On a node that has a voter already, one stand-in would not be enough, and two would give a zone a majority.
+func TestAStandInTakesASpareNodeBeforeItSharesOne(t *testing.T) {
+	f, r := inPods(t)
+	spare := kube.Node{Host: fleet.Host{Name: "d5", Zone: "z2"}, BarsWitnesses: true, Spare: true}
+	r.Nodes = append(r.Nodes, spare)
+	_, l, _ := answered(t, f, r)
+	l.each(func(_ *Group, _ int, s *Slot) { s.Home.Activity = Following })
+	planned := slices.DeleteFunc(l.without("z0").StandIns(), func(s StandIn) bool { return s.Group != 0 })
+	if len(planned) != 1 || planned[0].Place != spare.Host {
+		t.Errorf("the stand-ins are %v", planned)
+	}
+}
+
 func TestTheNextChangeStopsTheStandInsOfARetiredGroup(t *testing.T) {
 	f, r := inPods(t)
 	shrunk, err := f.Resized(f.Voters[:1], nil)

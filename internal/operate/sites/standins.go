@@ -116,12 +116,15 @@ func canSpareAnyOne(shape roster.Shape, voters []fleet.Host) bool {
 type placer struct {
 	*Layout
 	load  map[string]int       // voters, by place
-	heard map[string]bool      // whether some process answers, by place
+	heard map[string]bool      // whether some process answers, or it is a spare, by place
 	kept  map[int][]fleet.Host // the places of the slots that are not lost, by group
 }
 
 func (l *Layout) newPlacer() *placer {
 	p := &placer{Layout: l, load: map[string]int{}, heard: map[string]bool{}, kept: map[int][]fleet.Host{}}
+	for _, spare := range l.Spares {
+		p.heard[spare.Name] = true
+	}
 	for _, g := range l.Groups {
 		for _, s := range g.Slots {
 			if post := l.refuge(s); post.exists() {
