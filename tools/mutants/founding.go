@@ -72,6 +72,15 @@ var foundingMutants = []mutant{
 	{"founding: three slots do not wait for five", "TestARollCallWaitsAMomentForAllFive", []edit{
 		{"protocol/evidence/witnessed.go", "&& !policy.WaitedForAll", "&& false"},
 	}},
+	{"founding: a laggard is used while others still read", "TestARollCallThatWouldNeedALaggardWaitsForThoseThatStillRead", []edit{
+		{"protocol/evidence/witnessed.go", "policy.AwaitsReaders(v.quorumLag())", "false"},
+	}},
+	{"founding: a slow snapshot is taken to hang", "TestAFoundingThatIsSlowlyStoredIsNotUndone", []edit{
+		{"protocol/voter/logwriter.go", "w.timer.Reached(w.own.Steps())", ""},
+	}},
+	{"founding: a new member reads its log again", "TestAMemberOfAnEraWithoutALeaderDoesNotReadItsLogAgain", []edit{
+		{"protocol/voter/transitions.go", "v.dir.StopLoading()", "v.dir.ForgetReading()"},
+	}},
 	{"founding: superseded storage is seated", "TestASlotOnSupersededStorageIsLeftAbsentAndRefused", []edit{
 		{"protocol/evidence/witnessed.go", "&& c.Condition.MaySucceed()", ""},
 	}},

@@ -7,14 +7,19 @@ import (
 	"example.com/muster/internal/store/storage"
 )
 
-// A process scans its directory at every step towards a seat, but reads a large log only once for each boot key.
+// A process scans its directory at every step towards a seat, but reads a large log only once until it has a leader or a new boot key.
 // Its first scan builds the replica as it goes, and the later ones pass over the files that have not changed.
 
 // ForgetReading makes the next scan read everything again, and load nothing.
 func (d *Dir) ForgetReading() {
+	d.StopLoading()
+	d.cache, d.longestScan, d.Timer.Disk.Reading = &storage.ScanCache{Above: d.Limits.Large}, 0, 0
+}
+
+// StopLoading is for a process that has its replica. Its scans still pass over what they have read.
+func (d *Dir) StopLoading() {
 	d.Unload()
-	d.cache = &storage.ScanCache{Above: d.Limits.Large}
-	d.loadsAhead, d.longestScan, d.Timer.Disk.Load = false, 0, 0
+	d.loadsAhead, d.Timer.Disk.Load = false, 0
 }
 
 // LoadAsItScans has the next scan of a large log do the work of Load.
@@ -26,7 +31,11 @@ func (d *Dir) LoadAsItScans() {
 // estimateLoad has the others wait for a Load that the scans have not prepared. A member has its replica, and needs none.
 func (d *Dir) estimateLoad(log *storage.LogInfo, scan time.Duration) {
 	d.longestScan, d.Timer.Disk.Load = max(d.longestScan, scan), 0
-	if d.loadsAhead && log != nil && log.Bytes > d.Limits.Large && !log.IsLoaded() {
+	if log == nil || log.Bytes <= d.Limits.Large {
+		return
+	}
+	d.Timer.Disk.Reading = d.longestScan
+	if d.loadsAhead && !log.IsLoaded() {
 		d.Timer.Disk.Load = d.longestScan
 	}
 }

@@ -86,6 +86,7 @@ func (s *survey) policy() evidence.Policy {
 		Shape:      roster.ShapeOf(len(s.cfg.Peers)),
 		IsDeadlock: s.outage.IsDeadlock, NeedsRecords: s.needsRecords(), AwaitsOwnDisks: s.outage.AwaitsOwnDisks(),
 		Fenced: s.cfg.FencedRollCall, WaitedForAll: s.outage.WaitedForAll(), IsQuiet: s.outage.IsQuiet, OutlastsPause: s.outage.OutlastsPause,
+		AwaitsReaders: s.outage.AwaitsReaders,
 	}
 }
 

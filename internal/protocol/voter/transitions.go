@@ -63,7 +63,7 @@ func (v *Voter) becomeClaimant() *claimant {
 func (v *Voter) becomeMember(s start) *member {
 	m := newMember(v.env, v.shared, s)
 	v.setRole(m)
-	v.dir.ForgetReading()
+	v.dir.StopLoading()
 	v.fork, v.salvaged, v.named = nil, salvaged{}, false
 	v.coordinator.finding = finding{}
 	v.outage.MemberStarted()

@@ -25,6 +25,8 @@ type Disk struct {
 	Sync, Scan time.Duration
 	// Load is how long it would take to load a large log, unless it has done so. Its scans pass over most of that.
 	Load time.Duration
+	// Reading is how long it took to read a large log in this outage, or else zero.
+	Reading time.Duration
 	// lastScan is how long that scan really took, if there has been one.
 	lastScan *time.Duration
 }
