@@ -10,10 +10,13 @@
 
 **Rejected.** Dividing the limit by the number of voters would leave ten of them in 2 GiB a store of 19 MiB each, so an upgrade would close fleets that fit well. Watching the cgroups further up would refuse writes for a node's other tenants.
 
-**What stays.** Only a leader refuses writes. A host whose groups are led from elsewhere can still fill up.
+**Followers** were still killed after that, since only a leader refuses writes: eight shared 1 GiB, and their two leaders were outside it.
+From level 8 such a voter tells the other four once a second, and a leader then answers `OOM` as if it were short itself. That script then got `OOM` after 1,915 values, with none killed.
+The notice lapses after 3 s. Announcing a lower store limit would have needed no new field, but that lasts while its voter is down, so a death would have kept the group full.
+A voter that is short by its own use, as while it receives a snapshot, tells nobody: [slow followers must get no write refused](slow-followers-got-every-write-refused.md).
 
-**Cost.** Under a limit, one read of `memory.stat` in the background at most every 100 ms. Another program in the cgroup can now cause `OOM`.
+**Cost.** Under a limit, one read of `memory.stat` in the background at most every 100 ms. Another program in any voter's cgroup can now cause `OOM`.
 
 The error at first advised raising `max_store_mib`, which cannot help there. It now names the shortage.
 
-**Test.** `TestAVoterShortOfMemoryDoesNotAdviseALargerStore`, `TestMemoryIsShortWhileOtherProcessesFillTheCgroup`. The run above writes 3 GB, so it is not in CI.
+**Test.** `TestAVoterShortOfMemoryDoesNotAdviseALargerStore`, `TestMemoryIsShortWhileOtherProcessesFillTheCgroup`, `sim.TestALeaderKnowsOfAFollowersFullCgroupOnlyWhileThatVoterLives`. The run above writes 3 GB, so it is not in CI.

@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"example.com/muster/internal/lab/openbug"
-)
+import "testing"
 
 func TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced(t *testing.T) {
 	scenario(t, func(w *World) {
@@ -31,20 +27,39 @@ func TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced(t *testing.T) 
 	})
 }
 
-func TestOpenBugVotersThatRestartForgetTheStoreLimitOfOneThatIsDown(t *testing.T) {
+func TestVotersThatRestartKnowTheStoreLimitOfOneThatIsDown(t *testing.T) {
 	scenario(t, func(w *World) {
 		const own, lowered = 100, 10
-		a, _, _, _, e := serving(w)
+		w.AddWitnesses(2)
+		a, b, c, d, e := serving(w)
 		w.StoreLimit = lowered
 		e = e.Restart()
 		seated(w, e)
 		w.Await("another keeps to its limit", func() bool { return a.voter.LeastStoreLimit(own) == lowered })
+		w.Run(3 * w.Timing.Progress)
 		e.Kill()
 		w.StoreLimit = 0
 		a = a.Restart()
 		seated(w, a)
-		limit := a.voter.LeastStoreLimit(own)
-		openbug.Shows(t, limit > lowered, "it would fill the store to %d, and not %d", limit, lowered)
+		w.Require("it keeps to that limit", a.voter.LeastStoreLimit(own) == lowered)
+		restart(&a, &b, &c, &d)
+		seated(w, a, b, c, d)
+		w.Require("also after a roll call", a.voter.LeastStoreLimit(own) == lowered)
+		seated(w, e.Restart())
+		w.Await("but not once that voter has more memory", func() bool { return a.voter.LeastStoreLimit(own) == own })
+	})
+}
+
+func TestALeaderKnowsOfAFollowersFullCgroupOnlyWhileThatVoterLives(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.AddWitnesses(2)
+		a, _, _, _, e := serving(w)
+		w.Require("none is crowded", !a.voter.PeerIsCrowded())
+		e.voter.SetCrowded(true)
+		w.Await("the leader hears of it", a.voter.PeerIsCrowded)
+		w.Throughout(10*second, "it remembers", a.voter.PeerIsCrowded)
+		e.Kill()
+		w.Await("it forgets", func() bool { return !a.voter.PeerIsCrowded() })
 		seated(w, e.Restart())
 	})
 }

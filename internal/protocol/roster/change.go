@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/muster/internal/store/witness"
@@ -40,6 +41,8 @@ type Change struct {
 	// Reached is, in a Progress, each seat's Reached. A leader proposes one change
 	// at a time, so the voters are still those that it was looking at.
 	Reached BySlot[uint64] `json:"reached,omitzero"`
+	// StoreLimits are, in a Progress, those of the same voters that are news.
+	StoreLimits BySlot[int64] `json:"store_limits,omitzero"`
 	// Vouched, in a Progress, means that a group has had a receipt since the last of those voters was seated.
 	Vouched bool `json:"vouched,omitzero"`
 	// Record is what a step of the list is about.
@@ -76,6 +79,7 @@ func (r *Roster) Apply(index uint64, c Change) bool {
 		for slot, reached := range c.Reached[:r.Slots()] {
 			r.Seats[slot].Reached = max(r.Seats[slot].Reached, reached)
 			r.Seats[slot].Voter.Unvouched = r.Seats[slot].Voter.Unvouched && !c.Vouched
+			r.Seats[slot].Voter.StoreLimit = cmp.Or(c.StoreLimits[slot], r.Seats[slot].Voter.StoreLimit)
 		}
 		return false
 	}

@@ -24,6 +24,8 @@ type Occupant struct {
 	Unvouched bool `json:"unvouched,omitzero"`
 	// ByHand marks a process whose own fleet.toml does not know its host, so no move has brought it. An older build does not keep it.
 	ByHand bool `json:"by_hand,omitzero"`
+	// StoreLimit is the size of store that it can hold, if its memory makes that less than max_store_mib. It needs feature level 8.
+	StoreLimit int64 `json:"store_limit,omitzero"`
 }
 
 // Exists reports whether the place is taken. Generations start at 1.

@@ -56,6 +56,8 @@ type env struct {
 
 	leftovers []witness.Ref // see [evidence.Takeover.Leftovers]
 	salvaged  salvaged
+
+	crowded bool // see SetCrowded
 }
 
 func newEnv(cfg Config, now time.Duration) *env {

@@ -32,8 +32,8 @@ func (l *leader) recordProgress() {
 		p.unrecorded = false
 		p.lastWrite, _ = l.entries.LastIndex()
 	}
-	change := roster.Change{Step: roster.Progress, Proposer: l.me.RaftID(), Vouched: l.mayVouch()}
-	news := change.Vouched
+	change := roster.Change{Step: roster.Progress, Proposer: l.me.RaftID(), Vouched: l.mayVouch(), StoreLimits: l.unrecordedStoreLimits()}
+	news := change.Vouched || change.StoreLimits != roster.BySlot[int64]{}
 	for slot := range l.Roster.Seats.All() {
 		// An entry that is not committed may yet be cut from an honest log.
 		change.Reached[slot] = min(l.match(l.Roster.VoterOf(slot)), l.Applied.Index, p.lastWrite)

@@ -7,7 +7,7 @@ import (
 
 const storeFull = resp.Failure("OOM this group is full: delete sessions, or raise max_store_mib in fleet.toml")
 
-const memoryShort = resp.Failure("OOM the leader or its cgroup is short of memory: delete sessions, or give it more memory")
+const memoryShort = resp.Failure("OOM the leader or its cgroup is short of memory, or a follower's cgroup is: delete sessions, or give it more memory")
 
 // whyNoRoom is the error for a write that has found no room.
 func (s *Service) whyNoRoom() resp.Failure {

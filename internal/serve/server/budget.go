@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+	"fmt"
 	"math"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -40,6 +42,32 @@ func (s *server) loweredStoreLimit() int64 {
 
 // storeLimit returns the size of store that every voter of the group can hold. It runs on the loop.
 func (s *server) storeLimit() int64 { return s.voter.LeastStoreLimit(s.budget.Store) }
+
+// memoryIsShort reports whether some voter of the group should be given nothing more to hold. It runs on the loop.
+func (s *server) memoryIsShort() bool { return s.governor.Short() || s.voter.PeerIsCrowded() }
+
+// watchLoading gives up the start if the group's store turns out not to fit this process's memory limit.
+func (s *server) watchLoading(ctx context.Context) {
+	if s.cfg.Abort == nil || s.isWitness() {
+		return
+	}
+	ctx, s.loaded = context.WithCancel(ctx)
+	go func() {
+		if err := memory.WatchLoading(ctx); err != nil {
+			s.cfg.Abort(fmt.Errorf("%w: raise it to %d MiB, which max_store_mib asks for, and start this voter again",
+				err, memory.ForStore(s.cfg.Fleet.MaxStoreBytes()).Total>>20))
+		}
+	}()
+}
+
+// reviewMemory runs in each turn.
+func (s *server) reviewMemory() {
+	s.voter.SetCrowded(s.governor.Crowded())
+	if s.loaded != nil && s.voter.Position().Entry.Index > 0 {
+		s.loaded()
+		s.loaded = nil
+	}
+}
 
 // limitsWithin returns the voter's limits, with those on memory lowered to fit a budget.
 func limitsWithin(b memory.Budget) flow.Limits {

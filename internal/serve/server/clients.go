@@ -43,7 +43,7 @@ func (s *server) newClients() *frontend.Service {
 		Unseen:         s.voter.Unseen,
 		UnaccountedEra: func() uint64 { return s.voter.UnaccountedEra() },
 		Group:          s.cfg.Group, Slot: s.cfg.Slot, Preference: s.cfg.Fleet.Preference, Addr: s.cfg.addr(), Fleet: s.cfg.Fleet.Name,
-		MaxBytes: s.budget.Store, GroupMaxBytes: s.storeLimit, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
+		MaxBytes: s.budget.Store, GroupMaxBytes: s.storeLimit, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.memoryIsShort,
 		IDWindow: s.cfg.Fleet.IDWindow(), Observe: s.observeRequest, Log: s.log, Audit: s.audit,
 		GroupOfProof: s.groupOfProof, CountStrays: s.strayCounter(),
 		Users: s.users, DoubtsUsers: s.usersDoubt.lasts, NeedTLS: s.needTLS, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,

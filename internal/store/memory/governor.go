@@ -51,12 +51,12 @@ type Governor struct {
 	// Relieve, if set, frees some memory that only saves time, and reports whether there was any.
 	Relieve func() bool
 
-	heapLimit            int64 // as last given to the runtime
-	short, relieved      bool
-	nextCheck, collectAt time.Duration
-	turnsToSkip          int
-	collecting           atomic.Bool
-	merger               merger
+	heapLimit                int64 // as last given to the runtime
+	short, relieved, crowded bool
+	nextCheck, collectAt     time.Duration
+	turnsToSkip              int
+	collecting               atomic.Bool
+	merger                   merger
 }
 
 // NewGovernor returns a governor for this process.
@@ -68,6 +68,9 @@ func NewGovernor(b Budget, log *slog.Logger) *Governor {
 
 // Short reports whether writes that could add to the process's memory should be refused.
 func (g *Governor) Short() bool { return g.short }
+
+// Crowded reports whether memory is short because the processes of its cgroup together near their limit.
+func (g *Governor) Crowded() bool { return g.short && g.crowded }
 
 // Check may be called as often as the process wakes. The governor has no timer of its own,
 // since that would wake an idle process.
@@ -90,8 +93,8 @@ func (g *Governor) Check(now time.Duration) {
 	}
 	g.limitHeap(max(g.share(collectPercent)-offHeap, g.share(collectPercent-shortPercent)))
 
-	crowded := g.cgroup.isCrowded(now)
-	pressed := inUse >= g.share(shortPercent) || crowded
+	g.crowded = g.cgroup.isCrowded(now)
+	pressed := inUse >= g.share(shortPercent) || g.crowded
 	if !g.collecting.Load() { // only a collection shows what the last relief has freed
 		g.relieved = pressed && g.Relieve != nil && g.Relieve()
 	}
@@ -99,7 +102,7 @@ func (g *Governor) Check(now time.Duration) {
 		g.short = short
 		if short {
 			g.log.Warn("memory is short: answering OOM to writes that could add to it", "mib", inUse>>20, "limit_mib", g.total>>20,
-				"cgroup_is_nearly_full", crowded)
+				"cgroup_is_nearly_full", g.crowded)
 		} else {
 			g.log.Info("memory is no longer short")
 		}

@@ -80,6 +80,7 @@ func (c *Clock) NextScrub() Timer          { return c.after(c.scrubGap()) }
 func (c *Clock) NextStampSync() Timer      { return c.after(c.Timing.PathCheck) }
 func (c *Clock) NextPathCheck() Timer      { return c.after(c.Timing.PathCheck) }
 func (c *Clock) NextLimitNotice() Timer    { return c.after(c.Timing.Progress) }
+func (c *Clock) CrowdingNotice() Timer     { return c.after(3 * c.Timing.Progress) }
 func (c *Clock) NextProgressRecord() Timer { return c.after(c.Timing.Progress) }
 
 func (c *Clock) scrubGap() time.Duration { return 4 * c.Timing.PathCheck }
