@@ -27,6 +27,8 @@ type call struct {
 	// acknowledges is set in an EXPIRED.ACK, whose position is not kept. It does not move
 	// with the hash slot that routes it, and its loss only has events delivered again.
 	acknowledges bool
+	// onlyIn, if set, is the one continuity in which it may be sent. See feedanchor.go.
+	onlyIn continuity
 	// expires is when the call may no longer be sent, since its ID could be
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration

@@ -3,10 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,40 +42,36 @@ type reader struct {
 	turn         sync.Mutex   // held while one of its functions runs, unless it is concurrent
 }
 
-// consume follows a feed in each group.
+// consume follows one feed in each group.
 func (c *Client) consume(ctx context.Context, r *reader) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	// A feed ends by itself when its anchor is stale. Each group keeps its
-	// cursor, so the feed for that group's next anchor goes on from there.
 	type end struct {
-		anchor anchor
-		err    error
+		group int
+		err   error
 	}
-	running, ends := map[string]bool{}, make(chan end)
-	var wait backoff
-	for lastStale := clock(); ; {
-		for _, a := range *c.fleet.anchors.Load() {
-			if ctx.Err() == nil && !running[a.key] {
-				running[a.key] = true
-				f := feed{reader: r, client: c, group: a.group, anchor: a.key, pageSize: smallPage}
-				go func() { ends <- end{a, f.follow(ctx)} }()
+	running, ends := map[int]bool{}, make(chan end)
+	covered := &coverage{outdated: make(chan struct{}, 1)}
+	for {
+		anchors := c.fleet.anchors.Load()
+		covered.anchors.Store(anchors)
+		for _, a := range *anchors {
+			if ctx.Err() == nil && !running[a.group] {
+				running[a.group] = true
+				f := feed{reader: r, client: c, group: a.group, covered: covered, pageSize: smallPage}
+				go func() { ends <- end{a.group, f.follow(ctx)} }()
 			}
 		}
 		if len(running) == 0 {
 			return c.losses.report(ctx, context.Cause(ctx))
 		}
-		e := <-ends
-		delete(running, e.anchor.key)
-		switch {
-		case !errors.Is(e.err, errStale):
-			stop(e.err)
-		case slices.Contains(*c.fleet.anchors.Load(), e.anchor):
-			if clock()-lastStale > time.Second {
-				wait = 0
+		select {
+		case <-covered.outdated:
+		case e := <-ends:
+			delete(running, e.group)
+			if e.err != errRetired {
+				stop(e.err)
 			}
-			_ = c.reloadAfter(ctx, e.anchor, &wait) // it fails only if ctx has ended
-			lastStale = clock()
 		}
 	}
 }
@@ -85,9 +79,9 @@ func (c *Client) consume(ctx context.Context, r *reader) error {
 // A feed is a consumer at work in one group.
 type feed struct {
 	*reader
-	client *Client
-	group  int
-	anchor string
+	client  *Client
+	group   int
+	covered *coverage // feedanchor.go
 
 	listener     *listener
 	polls        bool   // the leader sends no notices
@@ -138,7 +132,7 @@ func (f *feed) follow(ctx context.Context) error {
 			err = f.handlePage(ctx)
 		}
 		if errors.Is(err, ErrNotFound) && !f.failed && f.subscribes {
-			_, err = f.command(ctx, minor, ".SUBSCRIBE", "ID", rand.Text())
+			_, err = f.command(ctx, minor, ".SUBSCRIBE")
 		}
 		if err != nil {
 			return err
@@ -179,7 +173,12 @@ func (f *feed) awaitTurn(ctx context.Context) error {
 
 // handlePage reads a page, delivers it and acknowledges it.
 func (f *feed) handlePage(ctx context.Context) error {
-	reply, release, err := f.room.read(ctx, func() ([]byte, error) { return f.command(ctx, harmless, ".READ", "COUNT", f.pageSize) }, func() func() {
+	var from origin
+	read := func() (reply []byte, err error) {
+		reply, from, err = f.send(ctx, nil, harmless, ".READ", "COUNT", f.pageSize)
+		return reply, err
+	}
+	reply, release, err := f.room.read(ctx, read, func() func() {
 		f.progress().Store(int64(clock()))
 		return f.giveSignsOfLife(ctx)
 	})
@@ -206,7 +205,7 @@ func (f *feed) handlePage(ctx context.Context) error {
 	if clock()-began < quickPage && f.family == selectedEvents {
 		f.pageSize = min(max(2*int(count), smallPage), largePage)
 	}
-	_, err = f.command(ctx, minor, ".ACK", cursor)
+	_, _, err = f.send(ctx, &from, minor, ".ACK", cursor)
 	f.acknowledged = cursor
 	return err
 }
@@ -232,19 +231,6 @@ func (f *feed) giveSignsOfLife(ctx context.Context) (stop func()) {
 	return func() {
 		first.Stop()
 		cancel()
-	}
-}
-
-// command outlasts any outage, since all of a feed's may be repeated for ever.
-func (f *feed) command(ctx context.Context, effect effect, name string, more ...any) ([]byte, error) {
-	for c := f.client; ; {
-		call := newCall(append([]any{f.family + name, f.anchor, f.name}, more...))
-		call.anchored, call.skipsFrozen, call.acknowledges = true, true, name == ".ACK"
-		reply, err := c.perform(asSteps(ctx), effect, call)
-		call.recycle()
-		if !errors.Is(err, ErrUnavailable) || sleep(ctx, longestBackoff) != nil {
-			return reply, err
-		}
 	}
 }
 

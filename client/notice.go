@@ -54,7 +54,7 @@ func (ls *listeners) take(arrived []byte) bool {
 	consumer := (&fields{rest, new(error)}).text()
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	// The first is the newest, in case an older one is about to find its anchor stale.
+	// The first is the newest, in case an older one is about to end.
 	for _, l := range slices.Backward(ls.all) {
 		if l.family == string(family) && l.consumer == consumer {
 			signal(l.readNow)

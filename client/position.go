@@ -140,6 +140,9 @@ func (c *conn) withhold(call *call) error {
 	if known := call.terms.losses; known != nil && g.client.losses.found.Load() > *known {
 		return g.client.losses.latest.Load()
 	}
+	if !call.mayBeSentIn(c.continuity) {
+		return errorReply("STALE the cursor may be of another group")
+	}
 	if unjudged || g.mustAskAboutAll(call) {
 		return errUnjudged
 	}
