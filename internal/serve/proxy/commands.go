@@ -114,7 +114,7 @@ func commandsByName(m *metrics) map[string]*command {
 	local("UNWATCH", 1, 0, (*conn).unwatch)
 
 	for name, cmd := range byName {
-		cmd.countsTwice = slices.Contains(countTwice, name)
+		cmd.countsTwice = cmd.local == nil && cmd.Kind.Writes() && !slices.Contains(idempotent, name)
 		cmd.received, cmd.seconds = m.commands.WithLabelValues(name), m.seconds.WithLabelValues(cmd.kind())
 	}
 	return byName
@@ -133,9 +133,20 @@ func (cmd *command) alwaysWrites() bool {
 
 func (cmd *command) isSession() bool { return strings.HasPrefix(cmd.Name, "SESSION.") }
 
-// mayHaveID reports whether a write may have an ID of its program's.
-func (cmd *command) mayHaveID(words [][]byte) bool {
-	return (cmd.isSession() || strings.HasPrefix(cmd.Name, "POOL.")) && slices.ContainsFunc(words[2:], func(word []byte) bool { return is(word, "ID") })
+// hasID reports whether a forwarded write has an ID of its program's. The answer for one that a voter would refuse means nothing.
+func (cmd *command) hasID(words [][]byte) bool {
+	isID := func(word []byte) bool { return is(word, "ID") }
+	if !cmd.isSession() && !strings.HasPrefix(cmd.Name, "POOL.") || !slices.ContainsFunc(words[2:], isID) {
+		return false
+	}
+	options := words[max(cmd.Arity, -cmd.Arity):]
+	if cmd.Name == "SESSION.ATOMIC" {
+		_, options = partsOf(words)
+	}
+	for len(options) > 0 && !isID(options[0]) {
+		options = options[min(1+optionWords[string(bytes.ToUpper(options[0]))], len(options)):]
+	}
+	return len(options) > 0
 }
 
 func (cmd *command) kind() string {

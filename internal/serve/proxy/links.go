@@ -27,7 +27,7 @@ type link struct {
 func (c *conn) linkFor(r *request, words [][]byte) *link {
 	const wordsOfAfter = 3
 	switch name := r.command.Name; {
-	case c.sequence.unordered, r.command.mayHaveID(words), len(words)+wordsOfAfter > resp.MaxWords, r.bytes > resp.MaxFrame/2:
+	case c.sequence.unordered, r.command.hasID(words), len(words)+wordsOfAfter > resp.MaxWords, r.bytes > resp.MaxFrame/2:
 	case name == "GETEX", name == "SESSION.ATOMIC": // the first may be a read
 	case c.server.cfg.Fleet.TakesLinks(words[1]):
 		return &link{Link: client.NewLink(words[1]), words: words, group: c.groupOf(r)}
@@ -85,5 +85,5 @@ func isOutOfTurn(reply []byte) bool {
 	case "OOM":
 		return !bytes.Contains(reply, []byte(resp.NoMoreKeys))
 	}
-	return bytes.Contains(reply, []byte(resp.AfterTooEarly))
+	return false
 }

@@ -353,14 +353,6 @@ func (c *conn) scanFrom(cursor uint64, q query) ([]byte, error) {
 	if r, _ := errors.AsType[refusal](err); row != 0 && strings.Contains(string(r), string(resp.OldCursor)) {
 		return c.scanFrom(0, q)
 	}
-	// A voter below session.WideTagsLevel takes a wide tag for the end of its listing, so that end must be confirmed.
-	if err == nil && next == 0 && len(page.keys) == 0 && tag >= 1<<session.NarrowTagBits {
-		var first uint64
-		_, first, err = c.page(anchors[index], 0, q)
-		if err == nil && first>>rowBits != tag {
-			return c.scanFrom(0, q)
-		}
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -168,26 +168,6 @@ func TestAScanKeepsACursorsTagAndStartsAgainAfterARestore(t *testing.T) {
 	})
 }
 
-func TestAnEndBehindAWideTagIsBelievedOnlyIfTheGroupHasThatTag(t *testing.T) {
-	wide := fmt.Sprint(5000<<session.CursorRowBits | 9)
-	for groupsOwn, next := range map[string]string{wide: "", "9": "SESSION.SCAN a 0"} {
-		play(t, Config{}, func(s *stage) {
-			p := s.connect()
-			p.send("SCAN 0")
-			s.answer("SESSION.SCAN a 0", pageOf(wide))
-			p.send("SCAN " + strings.Fields(p.next())[2])
-			s.answer("SESSION.SCAN a "+wide, pageOf("0"))
-			s.answer("SESSION.SCAN a 0", pageOf(groupsOwn))
-			if next != "" {
-				s.expectCalls(next)
-				return
-			}
-			p.send("SCAN " + strings.Fields(p.next())[2])
-			s.expectCalls("SESSION.SCAN b 0")
-		})
-	}
-}
-
 func TestALookupFindsAPlainTagThatAnOlderVoterLeavesOut(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		s.setAnchors("a", "b")

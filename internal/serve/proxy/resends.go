@@ -16,8 +16,9 @@ import (
 // the next that is just like it gets an error. See journal/bugs/a-librarys-resend-counted-twice.md.
 
 const (
-	// shortestPatience is less than any library waits for a reply. A program that hangs up sooner after its last input never wanted one.
-	shortestPatience = 500 * time.Millisecond
+	// shortestPatience is how long a program must stay after its last input to count as waiting for a reply.
+	// One that hangs up sooner has given up on nothing, and is refused nothing.
+	shortestPatience = 100 * time.Millisecond
 	// resendTime is more than any library waits before it resends.
 	resendTime = 5 * time.Second
 	// mostGivenUp bounds the writes that are remembered.
@@ -27,15 +28,17 @@ const (
 var mayBeResent = failure("ERR RESENT this write was refused, because an earlier one just like it lost its connection before its reply, " +
 	"and may be applied: read the key before you repeat it")
 
-// countTwice are the writes whose repeat would change the result.
-var countTwice = strings.Fields("INCR INCRBY INCRBYFLOAT DECR DECRBY HINCRBY HINCRBYFLOAT APPEND LPUSH RPUSH LPUSHX RPUSHX LPOP RPOP LREM " +
-	"SESSION.ATOMIC SESSION.PATCH")
+// idempotent are the writes that say what a key is to become, so that a repeat leaves it as the first did.
+// Any other write that is forwarded counts twice.
+var idempotent = strings.Fields("SET SETNX SETEX PSETEX MSET DEL UNLINK EXPIRE PEXPIRE PERSIST GETEX HSET HMSET HSETNX HDEL LSET " +
+	"SESSION.CREATE SESSION.UPDATE SESSION.PUT SESSION.HANDOVER SESSION.TOUCH SESSION.SCHEDULE SESSION.DELETE SESSION.REMOVE " +
+	"LOOKUP.RESERVE POOL.CREATE")
 
 // A fingerprint stands for such a write, or a transaction that has one. It is 0 for any other.
 type fingerprint uint64
 
 func (cmd *command) fingerprint(words [][]byte) fingerprint {
-	if !cmd.countsTwice || cmd.mayHaveID(words) {
+	if !cmd.countsTwice || cmd.hasID(words) {
 		return 0
 	}
 	hash := xxh3.HashString(cmd.Name)
@@ -153,7 +156,7 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 		c.holdUpReader(func() {
 			select {
 			case <-c.departure.begun.Done():
-			case <-time.After(readAheadAfter):
+			case <-time.After(shortestPatience):
 			}
 		})
 		c.hasStayed = true

@@ -1,11 +1,13 @@
 package proxy
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/frontend/resp"
 )
 
 // giveUpOn has a program wait for a reply, in vain.
@@ -23,6 +25,9 @@ func TestAResendIsRefusedOnceForEachWriteThatWasGivenUp(t *testing.T) {
 	}{
 		"alone":         {[]string{"INCR n"}, nil, "once INCR n"},
 		"in a pipeline": {[]string{"PING", "RPUSH n x"}, []string{"+PONG"}, "once RPUSH n x"},
+		"a trim":        {[]string{"LTRIM n 1 -1"}, nil, "once LTRIM n 1 -1"},
+		"an insertion":  {[]string{"LINSERT n AFTER a b"}, nil, "once LINSERT n AFTER a b"},
+		"a field id":    {[]string{"SESSION.ATOMIC n 4 HINCRBY n id 1"}, nil, "once SESSION.ATOMIC n 4 HINCRBY n id 1"},
 		"a transaction": {[]string{"MULTI", "INCR n", "EXEC"}, []string{"+OK", "+QUEUED"}, "together INCR n"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -38,6 +43,39 @@ func TestAResendIsRefusedOnceForEachWriteThatWasGivenUp(t *testing.T) {
 				s.expectCalls(c.call)
 			})
 		})
+	}
+}
+
+func TestAResendAfterAShortTimeoutIsRefused(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		gone, p := s.connect(), s.connect()
+		gone.send("INCR n")
+		time.Sleep(150 * time.Millisecond)
+		gone.hangUp()
+		p.send("INCR n")
+		time.Sleep(shortestPatience)
+		p.expect("-ERR RESENT...")
+	})
+}
+
+func TestAWriteHasAnIDJustIfAVoterFindsOne(t *testing.T) {
+	commands := resp.Commands()
+	for _, text := range []string{
+		"SESSION.CREATE id id id", "SESSION.CREATE k o v id 1", "SESSION.CREATE k o v TAG id id", "SESSION.CREATE k o v TAG id id TTL 5 ID 1",
+		"SESSION.PUT k id IFABSENT", "SESSION.PUT k v IFABSENT ID 1", "SESSION.PUT k v ADDTAG a id DIGEST id",
+		"SESSION.PATCH k 1 SPLICE 0 0 id IFOWNER id", "SESSION.PATCH k 1 SPLICE 0 0 x ID 1", "SESSION.REMOVE id", "SESSION.REMOVE k ID 1",
+		"SESSION.HANDOVER k 1 id VALUE id UNTAG id UNALIAS id", "SESSION.TOUCH k 1 5 ID 1", "SESSION.DELETE k 1 IFOWNER id",
+		"SESSION.SCHEDULE k 1 TIMER id AFTER 5 UNTIMER id", "SESSION.SCHEDULE k 1 TIMER t AFTER 5 EVERY 1000 TIMES 2 ID 1",
+		"SESSION.ATOMIC k 4 HINCRBY k id 1", "SESSION.ATOMIC k 4 HINCRBY k id 1 ID 1",
+		"POOL.TAKE p id", "POOL.TAKE p k ID 1", "POOL.CREATE p 1 9 QUARANTINE 5 ID 1", "HSET k id 1",
+	} {
+		words, call := bytes.Fields([]byte(text)), resp.NewCodec().NewCall()
+		cmd := command{Command: commands[string(words[0])]}
+		call.Reset(words[1:])
+		call.Parse(cmd.Command)
+		if has := cmd.hasID(words); call.Failure != "" || has != (len(call.Op.ID) > 0) {
+			t.Errorf("%s: the proxy says %v, and a voter finds %q %s", text, has, call.Op.ID, call.Failure)
+		}
 	}
 }
 

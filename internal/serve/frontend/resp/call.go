@@ -275,6 +275,3 @@ const CrossHashSlot = Failure("CROSSSLOT the keys of a command or a transaction 
 
 // Early is the error for a write that has come before the one that it must follow.
 const Early = Failure("EARLY this group has not performed the write that AFTER names: once that has ended, write again with a new ID")
-
-// AfterTooEarly is the error for such a write in a group that is below [session.AfterLevel].
-const AfterTooEarly = Failure("ERR AFTER needs feature level 7: upgrade the fleet, and run `muster upgrade --finish`")
