@@ -49,7 +49,7 @@ type Consumer[T any] struct {
 	// Missed is told that so many of a group's expiries, of any prefix, were
 	// dropped unread. If it is nil, Consume returns ErrMissed instead.
 	Missed func(ctx context.Context, group int, count int64) error
-	// Poll is how often a group is asked while its leader is too old to send notices. The default is 500 ms.
+	// Poll has no effect, since every leader sends notices.
 	Poll time.Duration
 }
 
@@ -60,7 +60,7 @@ type Consumer[T any] struct {
 // Processes that consume under one name share its events, and one that waits costs the fleet almost nothing.
 func (s *Store[T]) Consume(ctx context.Context, consumer Consumer[T]) error {
 	return s.client.consume(ctx, &reader{
-		family: allExpiries, name: consumer.Name, missed: consumer.Missed, poll: consumer.Poll, subscribes: true,
+		family: allExpiries, name: consumer.Name, missed: consumer.Missed, subscribes: true,
 		handle: func(ctx context.Context, events *fields) error {
 			info, value := events.array().description()
 			if *events.err != nil || !strings.HasPrefix(info.Key, consumer.Prefix) {

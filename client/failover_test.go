@@ -305,7 +305,7 @@ func everyExpiryIsDelivered(t *testing.T, f *stormy) {
 				t.Errorf("the consumer stopped: %v", err)
 				return
 			}
-			err = store.Consume(consuming, client.Consumer[int64]{Name: "billing", Poll: 20 * time.Millisecond,
+			err = store.Consume(consuming, client.Consumer[int64]{Name: "billing",
 				Expired: func(_ context.Context, s client.Session[int64]) error {
 					if rand.N(300) == 0 {
 						return crash

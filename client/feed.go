@@ -1,11 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,8 +33,7 @@ type reader struct {
 	missed       func(ctx context.Context, group int, count int64) error
 	inGroup      func(group int) bool
 	concurrent   bool
-	subscribes   bool // where a group lacks the consumer
-	poll         time.Duration
+	subscribes   bool         // where a group lacks the consumer
 	room         *pageRoom    // nil if there is no bound
 	progressed   atomic.Int64 // the reading of clock when one of its functions last began
 	turn         sync.Mutex   // held while one of its functions runs, unless it is concurrent
@@ -84,8 +81,6 @@ type feed struct {
 	covered *coverage // feedanchor.go
 
 	listener     *listener
-	polls        bool   // the leader sends no notices
-	moved        bool   // the last page moved the cursor
 	failed       bool   // a function of the consumer has, so its error is none of the fleet's
 	acknowledged string // the last cursor
 	pageSize     int
@@ -143,28 +138,15 @@ func (f *feed) follow(ctx context.Context) error {
 // awaitTurn returns when there may be events for this process.
 func (f *feed) awaitTurn(ctx context.Context) error {
 	for {
-		wait := cmp.Or(f.poll, 500*time.Millisecond)
-		if !f.polls {
-			ms, err := numberOf(f.command(ctx, harmless, ".NOTIFY"))
-			if err != nil && strings.Contains(err.Error(), "ERR unknown command") {
-				f.polls = true
-				return nil
-			} else if err != nil {
-				return err
-			}
-			wait = time.Duration(ms) * time.Millisecond
-		} else if f.moved {
-			wait = 0
+		ms, err := numberOf(f.command(ctx, harmless, ".NOTIFY"))
+		if err != nil {
+			return err
 		}
 		select {
 		case <-f.listener.readNow:
 			return nil
 		case <-f.listener.askAgain:
-			f.polls = false
-		case <-time.After(wait):
-			if f.polls {
-				return nil
-			}
+		case <-time.After(time.Duration(ms) * time.Millisecond):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -188,8 +170,7 @@ func (f *feed) handlePage(ctx context.Context) error {
 	count, events := new(*page).take('*'), page.array()
 	// A page may be empty because its events are other users'.
 	// The cursor has then moved, and the next page comes only after that is acknowledged.
-	f.moved = err == nil && (missed > 0 || events.more() || cursor != f.acknowledged)
-	if !f.moved {
+	if err != nil || missed == 0 && !events.more() && cursor == f.acknowledged {
 		return err
 	}
 	began := clock()

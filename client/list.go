@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"strings"
 	"sync"
@@ -100,16 +99,11 @@ func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Info, error]
 // oneHashSlot is the group of an anchor that is a prefix with a hash tag. It stands only for the keys with that prefix.
 const oneHashSlot = -1
 
-// errOlderLeader makes a listing by hash tag ask every group instead.
-var errOlderLeader = fmt.Errorf("%w, or the leader is yet to be upgraded", errStale)
-
 // wherever is inAllGroups for the groups that can have keys with a prefix.
 func (c *Client) wherever(ctx context.Context, prefix string, atOnce int, do func(ctx context.Context, a anchor) error) error {
 	for keyspace.ThroughHashTag([]byte(prefix)) != nil {
 		err := do(asSteps(ctx), anchor{prefix, oneHashSlot})
-		if errors.Is(err, errOlderLeader) {
-			break
-		} else if !errors.Is(err, errStale) {
+		if !errors.Is(err, errStale) {
 			return c.losses.report(ctx, err)
 		}
 	}
@@ -159,9 +153,6 @@ func (c *Client) follow(ctx context.Context, a anchor, places *sync.Map, q query
 			noteAnswer(ctx, page)
 		}
 		page.recycle()
-		if a.group == oneHashSlot && errors.Is(err, ErrRejected) && strings.Contains(err.Error(), "ERR unknown command") {
-			return errOlderLeader
-		}
 		f := fieldsOf(reply, &err)
 		args[2] = f.text()
 		if err != nil || !take(f) || err != nil || args[2] == end {

@@ -24,7 +24,7 @@ func TestAValueThatDoesNotDecodeBlocksNoOtherEvent(t *testing.T) {
 	must(numbers.Create(ctx, "{poison}number", "smf", 7, client.TTL(20*time.Millisecond)))
 
 	done := errors.New("done")
-	consumer := client.Consumer[int]{Name: "skips", Prefix: "{poison}", Poll: 10 * time.Millisecond,
+	consumer := client.Consumer[int]{Name: "skips", Prefix: "{poison}",
 		Expired: func(_ context.Context, s client.Session[int]) error {
 			if s.Value != 7 {
 				t.Errorf("got %+v", s)

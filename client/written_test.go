@@ -64,3 +64,17 @@ func TestAFenceIsKeptForEveryHashSlotOfItsAnchor(t *testing.T) {
 		}
 	}
 }
+
+// A group that has been retired and added again has other events under the same cursors.
+func TestACursorIsNotSentWithANewAnchorInAnotherContinuity(t *testing.T) {
+	c := newClient(Options{})
+	defer c.cancel()
+	g := newGroup(c, 0, []string{"127.0.0.1:1"})
+	for name, withheld := range map[string]bool{"the page's": false, "a later one": true} {
+		g.audit.begunIn = unique.Make(name)
+		err := (&conn{group: g, continuity: unique.Make(name)}).withhold(&call{onlyIn: unique.Make("the page's")})
+		if (err != nil) != withheld {
+			t.Errorf("in %s, the acknowledgement meets %v", name, err)
+		}
+	}
+}

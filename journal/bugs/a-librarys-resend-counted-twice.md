@@ -20,6 +20,15 @@ It gets that at once, so that the library does not time out and send a third. A 
 
 **Whole pipelines.** A library resends the commands that had been answered too, and those that had not begun. So while any part of a pipeline is unanswered, all its writes are now remembered, up to 65,536. More honest writes can therefore be refused.
 
+## Every write, unless it is known not to count twice
+
+Another independent tester (a model) had `LTRIM k 1 -1` and `LINSERT` applied twice, since the list of writes that count twice lacked them. So was a `SESSION.ATOMIC` with a field named `id`, since any such word was taken for the option. So was an `INCR` whose library waited only 300 ms.
+
+Now the list has the writes that are idempotent, so a command that is forgotten is refused rather than doubled. That also covers `GETDEL` and `POOL.TAKE`. The options are parsed, and a test compares that with a voter's parser.
+One time, 100 ms, now says whether a program waits for its replies, both for the first write and for the resend. The tester's pipelines of 200 and 500 were covered already.
+
+**Cost.** A program that hangs up 100 to 500 ms after a write with no reply can now cost an honest twin of that write an error.
+
 ## What remains, and why no fix exists
 
 This proof awaits a second reader. These still count twice:

@@ -20,7 +20,7 @@ So without a witness's word the founder takes a random step from the log's numbe
 **From feature level 7 the tag has 23 bits.** "It cannot be longer" was wrong: the proxy XORs the tag into its hash of the map, which has 23. A plain `SCAN` keeps 4 bits for its count of moves, and XORs the wraps into the tag as before, multiplied by an odd number so that they do not cancel a restore's short step.
 
 - The width belongs to the restore, and not to the level. Changing it with the level would have ended every listing of a restored or resized group at `upgrade --finish`, and released proxies would have failed at once. They now fail, with an error, only after the next restore.
-- The proxy used to see a changed map in the 11 bits that no tag had. Now the group sees a wrong tag. But a voter of `edbca18c` takes a cursor of over 38 bits for the end, which would have skipped its sessions in mid-upgrade. So an empty last page behind a wide tag costs one more page, which confirms the tag.
+- The proxy used to see a changed map in the 11 bits that no tag had. Now the group sees a wrong tag. But a voter of `edbca18c` takes a cursor of over 38 bits for the end, which would have skipped its sessions in mid-upgrade. So an empty last page behind a wide tag cost one more page, which confirmed the tag. That went, with its test, once no such voter could be in the fleet.
 - Writing the proof showed a hole: witnesses that were rolled back past a restore, rather than lost, gave the next restore its tag for certain. That step is now random too, from 1 to 2,047.
 
 **The proof of what remains.** Let a restore R have given a cursor, and let no disk or record that the next founder sees have a trace of R. R could have drawn any of N tags, and the founder's inputs are the same for all N. So whatever it picks, even at random, it picks R's in at least one run of N, and a uniform choice reaches that bound.
@@ -30,7 +30,7 @@ If hash slots have also moved, a changed count or hash can cancel a changed tag,
 
 **A second reader** (a model) found that the proof holds: with a finite cursor and no trace of R, some chance must remain. The figure of 2,047 is forced only while a witness keeps one number, and 4,094 restores are to be told apart. The limit now says so, and that below level 7 rolled-back witnesses give the same tag for certain.
 
-**Tests.** `session.TestARestoreThatNothingRemembersCanShareItsTag`, `session.TestWitnessesThatWentBackPastARestoreRarelyGiveItsTag`, `session.TestAnUpgradeEndsNoListingAndTheNextRestoreEndsAll`, `proxy.TestAnEndBehindAWideTagIsBelievedOnlyIfTheGroupHasThatTag`,
+**Tests.** `session.TestARestoreThatNothingRemembersCanShareItsTag`, `session.TestWitnessesThatWentBackPastARestoreRarelyGiveItsTag`, `session.TestAnUpgradeEndsNoListingAndTheNextRestoreEndsAll`,
 `test.TestAListingThatSpansARestoreFailsRatherThanSkipSessions`, `session.TestACursorFromBeforeARestoreIsRefused`, `proxy.TestAScanKeepsACursorsTagAndStartsAgainAfterARestore`,
 `session.TestNoRestoreHasTheTagOfTheOneBefore`, `session.TestWithWitnessesNoTagComesAgainThoughEveryDiskIsLost` and `sim.TestARestoreOnEmptyDisksIsNumberedFromTheWitnesses`.
 
