@@ -22,9 +22,9 @@ The proxy, the gateway and consumers of expiries all use this code.
 |---|---|---|
 | before | lost 512 | lost 13,989 |
 | one feed for each group, which still ends with its anchor | lost none | still lost events, in two runs of two |
-| **a feed that outlasts its anchors** | lost none, and 32 of 18,000 came twice | lost none |
+| **a feed that outlasts its anchors** | lost none, and 32 of 20,730 came twice | lost none |
 
-The repeats that are left are of events that moved with their hash slots while their page was being handled.
+By reading, the repeats that are left are of events that moved with their hash slots while their page was being handled.
 
 **Cost.** None was seen. A feed no longer goes back to small pages at each step.
 
