@@ -3,7 +3,6 @@
 package deploy
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/json"
@@ -256,22 +255,11 @@ func TestALatchPagesOnce(t *testing.T) {
 func TestAnInterruptedRestorePagesAndIsNotReady(t *testing.T) {
 	w := watch(t, 2)
 	c := rigtest.Dial(t, client.Options{Addrs: w.Config.Voters[0]})
-	stock := goredis.New(c)
-	defer stock.Close()
-	for i := range 40 { // so that loading takes a moment
-		must(t, stock.Set(t.Context(), fmt.Sprint(i), rigtest.Noise(1<<20), 0).Err())
-	}
+	_, _, err := client.Bytes(c).Put(t.Context(), "key", nil)
+	must(t, err)
 	folder := filepath.Join(w.Root, "backup")
 	w.MustRun("backup", "--to", folder)
-	plan := regexp.MustCompile(`--confirm (\w+)`).FindStringSubmatch(w.MustRun("restore", "--from", folder))[1]
-	restore := exec.Command(w.Binary, "restore", "--dir", w.Config.Dir, "--from", folder, "--confirm", plan)
-	output, err := restore.StdoutPipe()
-	must(t, err)
-	must(t, rig.Spawn(restore))
-	for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), "loading"); {
-	}
-	must(t, restore.Process.Kill())
-	_ = restore.Wait() // it was killed
+	plan := rigtest.InterruptRestore(t, w.Fleet, folder, "loading", func(die func()) { die() }).ID
 
 	w.expect(replay{}, "SessionsUnavailable", "ClosedForRestore")
 	must(t, rig.NoneReady(slices.Concat(w.voters...)...)())
@@ -324,11 +312,13 @@ func TestAGroupThatAnOldFileLeavesOutPages(t *testing.T) {
 
 func TestDroppedEventsRaiseATicketAndFailACheck(t *testing.T) {
 	w := watchFleet(t, rig.Options{Groups: 1, Settings: fleet.Settings{EventBufferMiB: 1}})
-	stock := goredis.New(rigtest.Dial(t, client.Options{Addrs: []string{w.voters[0][0].Addr()}}))
+	c := rigtest.Dial(t, client.Options{Addrs: []string{w.voters[0][0].Addr()}})
+	stock := goredis.New(c)
 	defer stock.Close()
-	must(t, stock.Do(t.Context(), "EVENTS.SUBSCRIBE", "{a}", "analytics").Err())
+	w.Await("it has subscribed", func() error { return stock.Do(t.Context(), "EVENTS.SUBSCRIBE", "{a}", "analytics").Err() })
 	for range 5 {
-		must(t, stock.Set(t.Context(), "key", strings.Repeat("v", 400<<10), 0).Err())
+		_, err := c.Raw().Write(t.Context(), [][]byte{[]byte("SET"), []byte("key"), bytes.Repeat([]byte("v"), 400<<10)}) // just once
+		must(t, err)
 	}
 	w.expect(replay{}, "EventsDropped")
 	w.AwaitStatus("failed: events", "missed 3 events in group 0")
@@ -337,7 +327,7 @@ func TestDroppedEventsRaiseATicketAndFailACheck(t *testing.T) {
 		return rig.Says(strings.Join(strings.Fields(out), " "), "analytics events 1 of 1 2 3 801 KiB in group 0")
 	})
 
-	must(t, stock.Do(t.Context(), "EVENTS.UNSUBSCRIBE", "{a}", "analytics").Err())
+	w.Await("it has left", func() error { return stock.Do(t.Context(), "EVENTS.UNSUBSCRIBE", "{a}", "analytics").Err() })
 	w.MustRun("status", "--wait", w.Patience.String())
 	w.expect(replay{}, "EventsDropped")
 	w.expect(replay{lasts: 2 * time.Hour})

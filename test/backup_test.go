@@ -5,7 +5,6 @@ package test
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -28,7 +27,6 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/backups"
-	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -396,11 +394,9 @@ func TestAnInterruptedRestoreServesNothingHalfRestored(t *testing.T) {
 	}
 
 	// Group 0 can finish loading, and group 1 cannot.
-	s.restoreUntilDeath(folder, func(die func()) backups.Meter {
-		return atStage{"loading", func() {
-			rig.Kill(s.voters[1]...)
-			time.AfterFunc(time.Second, die)
-		}}
+	rigtest.InterruptRestore(t, s.Fleet, folder, "loading", func(die func()) {
+		rig.Kill(s.voters[1]...)
+		time.AfterFunc(time.Second, die)
 	})
 	s.restart(s.voters[1]...)
 	expectClosed()
@@ -497,24 +493,7 @@ func TestARestoreWhoseLastClosedGroupHasLatchedIsFinishedWithoutLoss(t *testing.
 func (s *site) restoreOnly(group int, folder string) { s.open(group, s.restoreUntilOpening(folder)) }
 
 func (s *site) restoreUntilOpening(folder string) *backups.RestorePlan {
-	return s.restoreUntilDeath(folder, func(die func()) backups.Meter { return atStage{"opening", die} })
-}
-
-// restoreUntilDeath runs a restore whose meter ends it, as a kill would, at a moment that no delay of the test can shift.
-func (s *site) restoreUntilDeath(folder string, newMeter func(die func()) backups.Meter) *backups.RestorePlan {
-	b, err := backup.Open(folder)
-	must(s.t, err)
-	c := admin.NewClient(s.Config)
-	defer c.Close()
-	ctx, die := context.WithCancel(s.t.Context())
-	defer die()
-	meter := newMeter(die)
-	plan, err := backups.PlanRestore(ctx, c, b, s.Patience, meter)
-	must(s.t, err)
-	if _, err := backups.Restore(ctx, c, plan, meter, func() {}); !errors.Is(err, context.Canceled) {
-		s.t.Fatalf("the restore ended with %v", err)
-	}
-	return plan
+	return rigtest.InterruptRestore(s.t, s.Fleet, folder, "opening", func(die func()) { die() })
 }
 
 // open takes the last step of a restore in one group.
@@ -529,20 +508,6 @@ func (s *site) open(group int, plan *backups.RestorePlan) {
 		}
 		return c.Ask(s.t.Context(), s.Patience, group, leader.Addr, uri, nil, nil)
 	})
-}
-
-// atStage is a meter that calls a function before a restore begins one stage.
-type atStage struct {
-	name string
-	do   func()
-}
-
-func (atStage) Advance(int) {}
-
-func (at atStage) Begin(stage string, _ int, _ string) {
-	if stage == at.name {
-		at.do()
-	}
 }
 
 func TestARestoreRevivesGroupsThatHaveLostOrRolledBackTheirDisks(t *testing.T) {

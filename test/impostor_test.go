@@ -219,7 +219,7 @@ func TestAStolenCertificateIsSentNoSessionsInARestore(t *testing.T) {
 	i.restoreUntil("no other voter of group 1 confirms", func(folder string) {
 		b, err := backup.Open(folder)
 		must(t, err)
-		if plan, err := backups.PlanRestore(t.Context(), admin.NewClient(i.Config), b, i.Patience, atStage{}); err == nil {
+		if plan, err := backups.PlanRestore(t.Context(), admin.NewClient(i.Config), b, i.Patience, rigtest.AtStage(func(string) {})); err == nil {
 			i.alter(func(s *adminapi.Status) { // it says that it leads the emptied group
 				s.Role, s.Era, s.Term, s.Restore = voter.Leader, 1<<60, 1<<60, session.Restoration{ID: plan.Name(1), Closed: true}
 			})

@@ -13,6 +13,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/backups"
 	"example.com/muster/internal/store/backup"
@@ -96,12 +97,6 @@ func TestARecoversConfirmationIsNoGoodAfterTheNextRollback(t *testing.T) {
 	}
 }
 
-// A stageMeter calls a function as a restore begins each stage.
-type stageMeter func(stage string)
-
-func (m stageMeter) Begin(stage string, _ int, _ string) { m(stage) }
-func (stageMeter) Advance(int)                           {}
-
 func TestARestoreNoticesAGrowFromAnotherFolder(t *testing.T) {
 	t.Parallel()
 	for _, stage := range []string{"verifying", "emptying"} {
@@ -111,7 +106,7 @@ func TestARestoreNoticesAGrowFromAnotherFolder(t *testing.T) {
 			must(t, err)
 			unaware, err := fleet.Load(f.copyFolder())
 			must(t, err)
-			grow := stageMeter(func(begun string) {
+			grow := rigtest.AtStage(func(begun string) {
 				if begun == stage {
 					f.voters = append(f.voters, f.Enlarge(3)...)
 					f.MustRun("resize", "--groups", "3", "--rate", "100")
@@ -148,7 +143,7 @@ func TestARestoreThatIsUnderWayDoesNotEmptyWhatAColleagueHasRestored(t *testing.
 	must(t, err)
 	slow, err := fleet.Load(f.copyFolder())
 	must(t, err)
-	overtake := stageMeter(func(stage string) {
+	overtake := rigtest.AtStage(func(stage string) {
 		if stage == "emptying" {
 			f.MustRun("restore", f.planRestore(f.backUp())...)
 			f.awaitAll()

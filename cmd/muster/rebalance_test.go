@@ -230,8 +230,11 @@ func TestAnAliasTokenOutlivesANewKeyAndARestart(t *testing.T) {
 	conn := rigtest.Dial(t, s.login())
 	redis := goredis.New(conn)
 	defer redis.Close()
-	token, err := redis.Do(t.Context(), "ALIAS.RESERVE", "ip", "k").Text()
-	must(t, err)
+	var token string
+	s.Await("the alias is reserved", func() (err error) {
+		token, err = redis.Do(t.Context(), "ALIAS.RESERVE", "ip", "k").Text()
+		return err
+	})
 	// The sweeper would revoke an unused token within seconds. A repeated write has its token checked like the first.
 	id := writeid.New()
 	write := func() error {

@@ -323,7 +323,9 @@ func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
 	must(t, c.Subscribe(t.Context(), "billing"))
 	stock := goredis.New(c)
 	defer stock.Close()
-	must(t, stock.Do(t.Context(), "SET", "{"+f.Config.Keyspace().Tags()[1]+"}", "v", "PX", 1).Err())
+	f.Await("a key is set", func() error {
+		return stock.Do(t.Context(), "SET", "{"+f.Config.Keyspace().Tags()[1]+"}", "v", "PX", 1).Err()
+	})
 
 	resize := startDaemon(t, f, "resize", "--dir", f.Config.Dir, "--groups", "1", "--linger", "0s")
 	resize.await("let its consumers catch up")
