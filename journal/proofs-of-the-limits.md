@@ -31,7 +31,7 @@ Test: `TestALogThatLosesWhatFollowedItsSyncedStampPassesForSound`.
 
 In one run the voter's machine is frozen or cut off, and a copy of its disk starts elsewhere. In the other its machine loses power at that instant, and its own volume starts there.
 Every running process sees the same disk and the same silence, and promise 4 requires a seat in the second run. Test: `TestACopyOfASilentVoterBecomesReady`.
-A process that alone is paused could be told by its open port. It is [treated the same by choice](bugs/a-copy-displaces-a-paused-voter.md), or a hung voter would keep its slot.
+A process that alone is paused is told by its open port, and [gets a minute](bugs/a-copy-displaces-a-paused-voter.md). Any finite wait leaves the limit: until it wakes, it looks like one that has hung for good, whose own volume must be seated.
 
 ## Undated IDs
 

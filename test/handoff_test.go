@@ -64,10 +64,30 @@ func TestAFrozenVoterThatWasReplacedIsRefusedOnWaking(t *testing.T) {
 	old := g.Leader(g.voters...)
 	old.Pause()
 	g.start(g.Beside(old.Place).On(old.Backup()))
+	g.Patience += time.Minute // for which the copy waits
 	g.expectWhole()
 
 	old.Resume()
 	g.expectRefused(old, "superseded")
+	g.expectWhole()
+}
+
+func TestACopyOfAFrozenVoterWaitsAndIsRefusedWhenThatWakes(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	original := g.follower()
+	original.Pause()
+	copied := g.Start(g.Beside(original.Place).On(original.Backup()))
+	g.Await("a leader finds the pause", func() error {
+		var logs string
+		for _, p := range g.others(original) {
+			logs += p.Log()
+		}
+		return rig.Says(logs, "seems to be paused")
+	})
+	g.must(rig.NoneReady(copied)())
+
+	original.Resume()
+	g.AwaitState(rig.Refused, copied)
 	g.expectWhole()
 }
 

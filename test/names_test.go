@@ -102,6 +102,7 @@ func TestASupersededProcessUnderTheLeadersNameKeepsNobodyOut(t *testing.T) {
 		old := g.voters[g.Config.Preference(0)[0]]
 		old.Pause()
 		heir := g.start(g.Elsewhere(old.Place).On(old.Backup()))
+		g.Supplant(heir)
 		g.AwaitReady(heir)
 		old.Resume()
 		g.AwaitState(rig.Refused, old)

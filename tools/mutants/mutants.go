@@ -191,7 +191,7 @@ var coreMutants = []mutant{
 		{"tuning/timers/handoff.go", "return c.Timing.Refused + c.Disk.slack()", "return c.Timing.Refused"},
 	}},
 	{"a slow read lengthens a challenge", "TestALongReadDoesNotDelayTheChallengeOfADeadIncumbent", []edit{
-		{"tuning/timers/handoff.go", "timeout += c.disks.writeSlack", "timeout += c.disks.slack"},
+		{"tuning/timers/contest.go", "timeout += c.disks.writeSlack", "timeout += c.disks.slack"},
 	}},
 	{"a survey restarts a slow reader", "TestASlowReaderInALiveVotersDirectoryIsRefused", []edit{
 		{"protocol/voter/promise.go", "m == nil && errors.Is(", "false && errors.Is("},

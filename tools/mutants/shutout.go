@@ -16,6 +16,12 @@ var shutOutMutants = []mutant{
 		{"tuning/succession/succession.go", " || !s.Names.Reached(s.preferred.Slot)", ""},
 		silenceIsExcused,
 	}},
+	{"a copy does not wait for a paused voter", "TestACopyOfAPausedVoterWaitsWhileItsPortIsOpen", []edit{
+		{"tuning/timers/contest.go", "timeout = max(timeout, c.Timing.Pause)", ""},
+	}},
+	{"any open port passes for a paused voter", "TestAVoterThatMovesDoesNotWaitForAPortThatIsNotItsOwn", []edit{
+		{"tuning/timers/contest.go", "found == roster.Unknown", "found != roster.Alive"},
+	}},
 	{"a name that leads to the bound address is not dialled", "serve/peer.TestLocateDialsEvenANameThatLeadsToTheBoundAddress", []edit{
 		{"serve/peer/probe.go", "return t.lookAt(p.Bound, p.Boot, nil), boundAlone", "return roster.Alive, boundAlone"},
 	}},

@@ -23,6 +23,17 @@ func clone(v *voter, disk string) *voter {
 	return c
 }
 
+// succeed requires that a copy takes a silent voter's slot. Beside a paused one it must first wait, until an operator names it.
+func succeed(c *voter, besidePaused bool) {
+	if besidePaused {
+		lift := ban(p(3, 16), "its original was only paused", c)
+		sleep(3)
+		lift()
+		w.replace(c)
+	}
+	settle(p(16), c)
+}
+
 func anyCopy(v *voter) string { return w.copyDisk(v.disk, [][]string{nil, {"-l"}}[w.rng.IntN(2)]...) }
 
 // authors has the group and slot that wrote each subdirectory which has been given to another voter.
@@ -126,13 +137,14 @@ var diskFaults = []fault{
 	{"copy a silent voter", func(v []*voter) {
 		disk := []string{anyCopy(v[0]), v[0].disk}[w.rng.IntN(2)]
 		var wake func()
-		if w.rng.IntN(2) == 0 {
+		isPaused := w.rng.IntN(2) == 0
+		if isPaused {
 			wake = freeze(v[0])
 		} else {
 			wake = w.part(ips(v[:1]), clientIPs, "drop")
 		}
 		c := clone(v[0], disk)
-		settle(p(16), c)
+		succeed(c, isPaused)
 		lift := ban(p(3, 9, 16), "its copy had been given its slot", v[0])
 		wake()
 		sleep(3)

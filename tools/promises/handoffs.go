@@ -66,7 +66,7 @@ func pauseThreeLeaders(float64) {
 		heir := elsewhere(old, spareIP)
 		copyTo(heir.disk, old.disk)
 		revive(heir)
-		sleep(3)
+		succeed(heir, true)
 		turn.Unlock()
 		countFault("pause for 40 s in a handoff")
 		settleWithin(30, p(6, 16, 183), heir)

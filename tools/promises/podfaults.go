@@ -96,8 +96,8 @@ func podFaults() []fault {
 		{"clone two live voters: hard links", cloneLive(linked)},
 		{"clone two live voters: same directory", cloneLive(shared)},
 		{"clone a voter that answers, and then kill it", cloneAnswering},
-		{"clone a paused voter: hard links", func(v []*voter) { endRivalry(v, supersede(v[0], frozen, linked), false) }},
-		{"clone a cut-off voter: slow copy", func(v []*voter) { endRivalry(v, supersede(v[0], dropped, slowly), false) }},
+		{"clone a paused voter: hard links", func(v []*voter) { endRivalry(v, supersede(v[0], true, linked), false) }},
+		{"clone a cut-off voter: slow copy", func(v []*voter) { endRivalry(v, supersede(v[0], false, slowly), false) }},
 		{"clone a paused voter: same directory", func(v []*voter) {
 			thaw := freeze(v[0])
 			copies := cloneAll(v[:1], backUp(v[:1], shared))
@@ -150,7 +150,7 @@ func podFaults() []fault {
 			expectGroupLatch("its old hosts were only silent", v, func() { reviveAway(v...) })
 		})},
 		{"move a voter twice, beside a superseded one", func(v []*voter) {
-			copies := supersede(v[0], frozen, quickly)
+			copies := supersede(v[0], true, quickly)
 			for range 2 {
 				kill(v[1])
 				reviveAway(v[1])
@@ -323,11 +323,14 @@ func cloneAnswering(v []*voter) {
 }
 
 // supersede lets a copy take a silent voter's slot. From then on the original is the copy.
-func supersede(v *voter, silence silencer, how copier) []*voter {
-	disk := how(v.disk)
+func supersede(v *voter, isPaused bool, how copier) []*voter {
+	disk, silence := how(v.disk), dropped
+	if isPaused {
+		silence = frozen
+	}
 	wake := silence([]*voter{v})
 	c := clone(v, disk)
-	settle(p(16), c)
+	succeed(c, isPaused)
 	defer ban(p(3, 9, 16), "its copy had been given its slot", v)()
 	sleep(w.between(0, 2))
 	wake()

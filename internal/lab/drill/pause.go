@@ -96,8 +96,10 @@ func (s *stage) freezeAt(g group, old *rig.Process, at step, flood func(), opera
 		flood()
 		s.sleep(time.Duration(s.random.Int64N(int64(100 * time.Millisecond))))
 		old.Pause()
-		s.mark(record.Fault, "SIGSTOP %v, and start a copy of it", old)
-		return s.Start(s.placeCopy(old.Place).On(old.Backup()))
+		s.mark(record.Fault, "SIGSTOP %v, and replace it with a copy", old)
+		heir := s.Start(s.placeCopy(old.Place).On(old.Backup()))
+		s.Supplant(heir)
+		return heir
 	}
 
 	// Only an operator can take a slot from an incumbent that answers.

@@ -97,6 +97,7 @@ func (s *stage) outliveLeader(g group) {
 	s.mark(record.Fault, "SIGSTOP %v, and force-delete its pod", old)
 	old.Pause()
 	heir := s.startHolder(s.placePod(old.Place).On(old.Backup()))
+	s.Supplant(heir)
 	s.expect(record.OnePerSlot, heir.Name+" takes the slot", rig.AreReady(heir))
 	s.forbidRetired(old)
 	s.mark(record.Repair, "SIGCONT %v", old)

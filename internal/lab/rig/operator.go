@@ -82,6 +82,13 @@ func (f *Fleet) Replace(with *Process) error {
 	return err
 }
 
+// Supplant gives a paused voter's slot to a copy that has just been started, which would otherwise wait for a minute.
+func (f *Fleet) Supplant(with *Process) {
+	f.t.Helper()
+	f.Await(with.Name+" answers", func() error { _, err := with.Status(); return err })
+	f.MustRun("replace", groupFlag(with.Group), "--slot", strconv.Itoa(with.Slot), "--with", with.Addr())
+}
+
 var planID = regexp.MustCompile(`--confirm (\w+)`)
 
 var deadFlag = regexp.MustCompile(`--dead (\S+)`)

@@ -6,6 +6,7 @@ import (
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/tuning/timers"
 )
 
 // In most of these bugs the voters see just what they would see in another run, in which they must do as they do here.
@@ -53,10 +54,12 @@ func TestOpenBugAThirdVoterThatRestartsWhileTwoAreDownDoesNotRejoin(t *testing.T
 }
 
 func TestACopyOfASilentVoterBecomesReady(t *testing.T) {
-	showsLimit(t, "a copy is ready, and its paused original has lost the slot", func(w *World) bool {
+	showsLimit(t, "a copy is ready, and its original, which is cut off, has lost the slot", func(w *World) bool {
+		w.Timing.Pause = timers.Default().Pause
 		_, b, _, _, _ := serving(w)
-		b.Pause()
-		clone := b.Twin(b.Dir.Copy())
+		at := b.Beside(b.Dir.Copy())
+		w.Isolate(b)
+		clone := w.Start(at)
 		return w.Within(patience, clone.Is(voter.Serving)) && clone.Ready()
 	})
 }

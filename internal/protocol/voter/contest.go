@@ -174,6 +174,7 @@ type contest struct {
 
 	timer         timers.Contest
 	nextChallenge timers.Timer
+	loggedPause   bool
 }
 
 // A stage is how far a contest has come.
@@ -202,7 +203,7 @@ func (l *leader) enterContest(claimant roster.Occupant, basis roster.Basis, copi
 	if c == nil || priority[basis] > priority[c.basis] {
 		c = &contest{
 			claimant: claimant, basis: basis, copied: copied,
-			version: seat.Version, nonce: l.rng.Uint64(), timer: l.waits.NewContest(claimant.Process),
+			version: seat.Version, nonce: l.rng.Uint64(), timer: l.waits.NewContest(claimant.Process, basis),
 		}
 		l.contests[claimant.Slot] = c
 	}
@@ -235,7 +236,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 	case c.basis != roster.Replacement && !seat.Learner.Exists() && l.waits.NamedIsAsking(c.claimant.Slot):
 		return nil // or a process that keeps retaking the slot would void the operator's order each time
 	case !seat.Learner.Exists() && (c.basis == roster.Replacement || l.departed(seat.Voter) ||
-		c.timer.IncumbentIsSilent(c.basis, c.stage == resealing)):
+		c.timer.IncumbentIsSilent(c.stage == resealing)):
 		c.claimant.Unvouched = l.admitsUnvouched(c, seat)
 		l.propose(roster.Admit, c.claimant, c.basis)
 	case c.nextChallenge.Over():
@@ -245,8 +246,24 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 			challenge.Copied = seat.Voter.Seal
 		}
 		l.sendTo(l.Roster.Incarnation(seat.Voter), challenge)
+		l.lookForPause(c, seat.Voter.Process)
 	}
 	return c
+}
+
+// lookForPause finds out whether a silent incumbent is only paused. Its kernel then accepts a connection, on which no handshake ends.
+func (l *leader) lookForPause(c *contest, incumbent roster.Process) {
+	switch {
+	case c.timer.NeedsKnock():
+		l.out.Knock = append(l.out.Knock, incumbent)
+	case c.timer.SeemsPaused():
+		l.out.Probe = append(l.out.Probe, incumbent)
+		if !c.loggedPause && c.timer.IsProlonged() {
+			c.loggedPause = true
+			l.log.Warn("a voter seems to be paused, so a claimant with its disk waits for a minute",
+				"voter", incumbent.Addr, "claimant", c.claimant.Addr, "next", "to end the wait, kill that voter or run muster replace")
+		}
+	}
 }
 
 // answerChallenge is the incumbent's side. If its seal has been copied, it

@@ -3,6 +3,7 @@ package peer
 import (
 	"net"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/protocol/roster"
 )
@@ -25,5 +26,21 @@ func TestLocateDialsEvenANameThatLeadsToTheBoundAddress(t *testing.T) {
 	n.do(func() { n.Locate(roster.Process{Slot: 1, Addr: clientPort.String(), Bound: peerPort.String()}) })
 	if got := next(t, n.locations); got != [2]roster.Presence{} {
 		t.Errorf("[locate] no handshake ends there, and it found %v", got)
+	}
+}
+
+func TestAKnockFindsAPortThatNobodyServes(t *testing.T) {
+	n := startNode(t, newFleet(t), 0, 0)
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer paused.Close()
+	if !n.accepts(paused.Addr().String(), time.Minute) {
+		t.Error("its kernel accepts, and the knock says otherwise")
+	}
+	n.do(func() { n.Knock(roster.Process{Slot: 1, Bound: "0.0.0.0:1"}) })
+	if next(t, n.knocks) {
+		t.Error("a wildcard address has accepted")
 	}
 }

@@ -43,6 +43,7 @@ type node struct {
 	messages  chan message
 	hangUps   chan roster.BootKey
 	verdicts  chan roster.Presence
+	knocks    chan bool
 	locations chan [2]roster.Presence
 	// names maps host names to IP addresses, for this node alone.
 	names sync.Map
@@ -63,6 +64,8 @@ func (n *node) Receive(from roster.Process, m []byte) error {
 
 func (n *node) Disconnected(boot roster.BootKey)               { n.hangUps <- boot }
 func (n *node) Probed(_ roster.Process, found roster.Presence) { n.verdicts <- found }
+
+func (n *node) Knocked(_ roster.Process, accepted bool) { n.knocks <- accepted }
 
 func (n *node) Located(_ roster.Process, atName, atBound roster.Presence) {
 	n.locations <- [2]roster.Presence{atName, atBound}
@@ -96,7 +99,7 @@ func startNodeAt(t *testing.T, f *fleet.Config, group, slot int, bound string, e
 	must(t, err)
 	l, err := loop.New()
 	must(t, err)
-	n := &node{messages: make(chan message, 1024), hangUps: make(chan roster.BootKey, 64), verdicts: make(chan roster.Presence, 1), locations: make(chan [2]roster.Presence, 1)}
+	n := &node{messages: make(chan message, 1024), hangUps: make(chan roster.BootKey, 64), verdicts: make(chan roster.Presence, 1), knocks: make(chan bool, 1), locations: make(chan [2]roster.Presence, 1)}
 	n.ln, n.self = listen(t, bound)
 	n.self.Slot = slot
 	n.Transport = New(l, Config{Group: group, TLS: credentials.PeerTLS(), Identify: f.Identify, Names: &resolver.Resolver{Query: n.lookUp}, Log: slog.New(slog.DiscardHandler)}, n)

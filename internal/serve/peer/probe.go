@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/serve/loop"
 )
 
 // A process that is being killed closes its links a moment before its listener,
@@ -37,6 +38,26 @@ func (t *Transport) Probe(p roster.Process) {
 		}
 		return func() { t.receiver.Probed(p, found) }
 	})
+}
+
+// knockPatience is short enough that a dark machine's voter is waited for no longer because of it.
+const knockPatience = 400 * time.Millisecond
+
+// Knock finds out whether p's bound address accepts a connection, as it does while p is paused. It passes the result to the receiver's Knocked.
+func (t *Transport) Knock(p roster.Process) {
+	self := t.id.Load().self
+	t.once(t.knocking, p, func() func() {
+		accepted := p.BoundFor(self) && t.accepts(p.Bound, knockPatience)
+		return func() { t.receiver.Knocked(p, accepted) }
+	})
+}
+
+func (t *Transport) accepts(hostPort string, patience time.Duration) bool {
+	socket, err := loop.Dial(t.cfg.Names, hostPort, patience)
+	if err == nil {
+		socket.Close()
+	}
+	return err == nil
 }
 
 // Locate finds out whether p's name leads to it and, if not, whether its bound

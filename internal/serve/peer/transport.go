@@ -78,6 +78,8 @@ type Receiver interface {
 	Disconnected(roster.BootKey)
 	// Probed gives the verdict of a Probe.
 	Probed(p roster.Process, found roster.Presence)
+	// Knocked gives the result of a Knock.
+	Knocked(p roster.Process, accepted bool)
 	// Located gives the result of a Locate.
 	Located(p roster.Process, atName, atBound roster.Presence)
 }
@@ -98,10 +100,10 @@ type Transport struct {
 	loop     *loop.Loop
 	receiver Receiver
 
-	links             []*link // few enough to search; in order of rank
-	addresses         map[string]*address
-	probing, locating map[roster.Process]bool
-	stats             Stats
+	links                       []*link // few enough to search; in order of rank
+	addresses                   map[string]*address
+	probing, knocking, locating map[roster.Process]bool
+	stats                       Stats
 	// strangersPaidAt is, for each slot, when its strangers' charges will have run off.
 	strangersPaidAt [roster.MaxSlots]time.Duration
 	// revoked is the last function given to Revoke, if any.
@@ -122,6 +124,7 @@ func New(l *loop.Loop, cfg Config, receiver Receiver) *Transport {
 		receiver:   receiver,
 		addresses:  make(map[string]*address),
 		probing:    make(map[roster.Process]bool),
+		knocking:   make(map[roster.Process]bool),
 		locating:   make(map[roster.Process]bool),
 		complaints: rate.Sometimes{Interval: complaintGap},
 	}

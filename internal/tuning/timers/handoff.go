@@ -145,40 +145,6 @@ func (h *Handoffs) Nominate(claimant roster.Process) roster.BootKey {
 // NamedIsAsking reports whether such a process is likely to claim a slot again.
 func (h *Handoffs) NamedIsAsking(slot int) bool { return h.Now < h.namedUntil[slot] }
 
-// A Contest times a claim that waits for the incumbent's answer.
-type Contest struct {
-	*Handoffs
-	claimant         roster.Process
-	since, claimedAt time.Duration
-}
-
-// NewContest begins one.
-func (h *Handoffs) NewContest(claimant roster.Process) Contest {
-	return Contest{Handoffs: h, claimant: claimant, since: h.Now}
-}
-
-// Claimed records that the claimant has asked, or asked again.
-func (c *Contest) Claimed() { c.claimedAt = c.Now }
-
-// ClaimantLeft reports whether the claimant has stopped asking.
-func (c *Contest) ClaimantLeft() bool {
-	return c.Now >= c.claimedAt+c.Timing.Refused+c.disks.slack(c.claimant.Boot)
-}
-
-// IncumbentIsSilent reports whether the incumbent has had its time to answer.
-func (c *Contest) IncumbentIsSilent(basis roster.Basis, resealing bool) bool {
-	timeout := c.Timing.Silent
-	if resealing {
-		timeout = c.Timing.Learner + c.Disk.slack()
-	} else if basis == roster.Rebuild {
-		timeout = c.Timing.SilentForRebuild
-	}
-	if c.Contested[c.claimant.Slot] {
-		timeout += c.disks.writeSlack(c.claimant.Boot) // the incumbent may be writing a seal for another copy
-	}
-	return c.Now >= c.since+timeout
-}
-
 // A Learner has one timeout. It runs while the learner is silent, or makes no progress though another process
 // wants the slot: one whose disk hangs still answers heartbeats. Each that runs out on a live learner is added to the next's.
 type Learner struct {

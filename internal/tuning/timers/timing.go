@@ -7,7 +7,7 @@
 //	timing.go, clock.go   the values, and the simple timers
 //	disk.go               how timeouts grow on slow disks
 //	heartbeat.go          a leader's silences, and election.go a follower's wait, which follows rhythm.go
-//	handoff.go            a claimant's pace, and a leader's wait for incumbents and learners
+//	handoff.go            a claimant's pace, and a leader's wait for learners, and contest.go for incumbents
 //	outage.go             surveys and roll calls, and lull.go a fenced one's wait
 //	rounds.go             rounds, syncs and snapshots
 package timers
@@ -74,7 +74,7 @@ type Timing struct {
 	Survey time.Duration
 	// Promise is the same for each later round of a roll call.
 	Promise time.Duration
-	// Pause is how long three voters that may be alive can go without a receipt before a fenced roll call replaces them.
+	// Pause is the longest pause that is waited out: of an incumbent whose port is open, or of three voters before a fenced roll call.
 	Pause time.Duration
 	// Deadlock is how long three live incarnations may go without a leader before a roll call may stop them.
 	Deadlock time.Duration
