@@ -180,7 +180,7 @@ var failoverMutants = []mutant{
 		{"tuning/succession/succession.go", "table.machines.slower(s.preferred.Slot, s.Me.Slot)", "false"},
 	}},
 	{"a leader's stalls are forgotten", "TestLeadershipStaysAwayFromAVoterThatKeepsStalling", []edit{
-		{"tuning/succession/avoid.go", "r.lapses > 1 &&", "false &&"},
+		{"tuning/succession/avoid.go", "faults > 1 &&", "false &&"},
 	}},
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
 		{"tuning/succession/succession.go", "table.Slower(s.preferred.Slot, s.Me.Slot, (s.leeway(s.Me.Slot)+s.detour(s.preferred.Slot, s.Me.Slot))*2/3)", "false"},

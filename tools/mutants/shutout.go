@@ -22,6 +22,15 @@ var shutOutMutants = []mutant{
 	{"any open port passes for a paused voter", "TestAVoterThatMovesDoesNotWaitForAPortThatIsNotItsOwn", []edit{
 		{"tuning/timers/contest.go", "found == roster.Unknown", "found != roster.Alive"},
 	}},
+	{"a closed client port is excused", "TestALeaderWhoseClientPortIsClosedGivesUpTheLeadAndIsNotGivenItBack", []edit{
+		{"tuning/directory/clientports.go", "closed == 1 && open > 0", "closed == 0 && open > 0"},
+	}},
+	{"every closed client port counts", "TestAFirewallThatKeepsVotersFromSeveralClientPortsMovesNoLeader", []edit{
+		{"tuning/directory/clientports.go", "closed == 1 && open > 0", "closed > 0 && open > 0"},
+	}},
+	{"a restart clears a leader's crashes", "TestLeadershipStaysAwayFromAVoterThatKeepsCrashing", []edit{
+		{"tuning/succession/avoid.go", "losses: r.losses, ", ""},
+	}},
 	{"a name that leads to the bound address is not dialled", "serve/peer.TestLocateDialsEvenANameThatLeadsToTheBoundAddress", []edit{
 		{"serve/peer/probe.go", "return t.lookAt(p.Bound, p.Boot, nil), boundAlone", "return roster.Alive, boundAlone"},
 	}},

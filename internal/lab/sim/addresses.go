@@ -24,6 +24,8 @@ type socket struct {
 	private bool
 	// closed means that a firewall drops new connections to it. Its process can still dial out.
 	closed bool
+	// closedToClients means the same of its client port alone, for a dialler on another machine.
+	closedToClients bool
 	// losesLarge means that no handshake ends, to it or from it.
 	losesLarge bool
 }
@@ -187,6 +189,9 @@ func (n *Network) locate(from *Process, target roster.Process) {
 		}
 		if atName != roster.Alive {
 			atBound = n.presence(from, n.boundTo(from, target), target.Boot)
+		}
+		if atName == roster.Alive && n.named[target.Addr].closedToClients {
+			atName = roster.ClosedToClients
 		}
 		from.input(func(now time.Duration) { from.voter.Located(now, target, atName, atBound) })
 	})

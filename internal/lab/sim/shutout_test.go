@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,5 +60,55 @@ func TestALeaderWhoseOwnChecksFailTooGivesUpTheLead(t *testing.T) {
 		w.Await("another leads", func() bool { return w.Leader() != nil && !a.leads() })
 		w.Throughout(3*time.Minute, "it does not lead again", func() bool { return !a.leads() })
 		a.socket.losesLarge = false
+	})
+}
+
+func TestALeaderWhoseClientPortIsClosedGivesUpTheLeadAndIsNotGivenItBack(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		w.Idle(time.Hour)
+		w.Run(2 * time.Minute)
+		a.socket.closedToClients = true
+		w.Require("another leads within 20 s", w.Within(20*second, func() bool { return w.Leader() != nil && !a.leads() }))
+		w.Throughout(3*time.Minute, "it does not lead again", func() bool { return !a.leads() })
+		w.Require("the leader reports it", slices.Equal(w.Leader().Status().ClosedToClients, []int{a.Slot}))
+		a.socket.closedToClients = false
+		w.Await("it leads once its port is open", a.leads)
+		w.Idle(0)
+	})
+}
+
+func TestAFirewallThatKeepsVotersFromSeveralClientPortsMovesNoLeader(t *testing.T) {
+	for name, closed := range map[string]int{"all": 5, "those of a zone": 3} {
+		variant(t, name, func(w *World) {
+			a, b, c, d, e := serving(w)
+			w.Idle(time.Hour)
+			w.Run(2 * time.Minute)
+			for _, p := range []*Process{a, b, c, d, e}[:closed] {
+				p.socket.closedToClients = true
+			}
+			w.Throughout(2*time.Minute, "it leads, and reports no port", func() bool { return a.leads() && a.Status().ClosedToClients == nil })
+			w.Idle(0)
+		})
+	}
+}
+
+func TestLeadershipStaysAwayFromAVoterThatKeepsCrashing(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, _ := serving(w)
+		w.Idle(time.Hour)
+		hits := 0
+		for range 8 {
+			if a.leads() {
+				hits++
+			}
+			a.Kill()
+			w.Run(second)
+			restart(&a)
+			w.Run(20 * second)
+		}
+		w.Require("only the first three crashes hit a leader", hits == 3)
+		w.Require("it leads again once they are over", w.Within(w.Timing.Avoid+2*w.Timing.Settle, a.leads))
+		w.Idle(0)
 	})
 }

@@ -122,9 +122,25 @@ func runChecks(c *admin.Client, r *Report, census *owners.Census) {
 
 func (in *inspection) voters() (Result, []admin.Problem) {
 	if slices.ContainsFunc(in.Groups, func(g *admin.Group) bool { return g.Health != admin.Healthy }) {
-		return Failed, nil
+		return Failed, in.closedPorts()
 	}
-	return Passed, nil
+	return failedBy(in.closedPorts())
+}
+
+func (in *inspection) closedPorts() (problems []admin.Problem) {
+	for _, g := range in.Groups {
+		leader := g.Leader()
+		for _, p := range g.Slots {
+			if leader != nil && slices.Contains(leader.Status.ClosedToClients, p.Slot) {
+				problems = append(problems, admin.Problem{
+					Group: g.Number, Health: admin.Degraded,
+					What:   fmt.Sprintf("slot %d, at %s, takes no connection at its client port, so it cannot lead", p.Slot, p.Addr),
+					Advice: "Open that port in its host's firewall, to clients and to the other voters.",
+				}.OrMany("voters take no connection at their client ports"))
+			}
+		}
+	}
+	return problems
 }
 
 // hashSlots takes each group's word for what it serves, and nothing from the folder, which may be old.

@@ -23,9 +23,13 @@ const (
 	// Refusing means that the connection was refused, and nobody confirms why. That
 	// is reason enough to latch, and no reason to hold a roll call without the process.
 	Refusing
+	// ClosedToClients is Alive, for a check of a name that then failed to connect to the client port. No probe finds it.
+	ClosedToClients
 )
 
-func (p Presence) String() string { return [...]string{"unknown", "alive", "gone", "refusing"}[p] }
+func (p Presence) String() string {
+	return [...]string{"unknown", "alive", "gone", "refusing", "closed to clients"}[p]
+}
 
 // boundIP returns the one IP address that p has bound. A wildcard is none.
 func (p Process) boundIP() (netip.Addr, bool) {
@@ -40,6 +44,12 @@ func (p Process) BoundFor(observer Process) bool {
 	there, ok := p.boundIP()
 	here, _ := observer.boundIP()
 	return ok && (here.IsLoopback() || !there.IsLoopback())
+}
+
+// IsOnLoopback reports whether p has bound an address that only its own machine can reach.
+func (p Process) IsOnLoopback() bool {
+	ip, _ := p.boundIP()
+	return ip.IsLoopback()
 }
 
 // Displaces reports whether p has bound the very address that another process had.

@@ -20,12 +20,15 @@ func (v *Voter) checkNames() {
 			v.out.Locate = append(v.out.Locate, p)
 		}
 	}
-	if l := v.leader(); l != nil {
-		for slot := range l.Roster.Seats.All() {
-			v.known.Names.Check(v.clock, l.Roster.Seats[slot].Voter.Process, false, locate)
-		}
-	} else if leader, ok := v.role.leaderHint(); ok {
+	checksAll := v.leader() != nil
+	if leader, ok := v.role.leaderHint(); ok && !checksAll {
 		v.known.Names.Check(v.clock, leader, true, locate)
+		checksAll = v.known.Names.FoundClosed(leader.Slot)
+	}
+	if m := v.member(); m != nil && checksAll {
+		for slot := range m.Roster.Seats.All() {
+			v.known.Names.Check(v.clock, m.Roster.Seats[slot].Voter.Process, false, locate)
+		}
 	}
 }
 
@@ -80,6 +83,11 @@ func (v *Voter) Unseen() (addrs [roster.MaxSlots]string) {
 		}
 	}
 	return addrs
+}
+
+// shutsClientsOut goes by the followers' word for the leader itself.
+func (l *leader) shutsClientsOut(o roster.Occupant) bool {
+	return l.known.Names.ShutsClientsOut(o.Process) || o.Boot == l.self.Boot && l.succession.OwnReach() == directory.Unreachable
 }
 
 // hasLeader reports whether this member leads, or has lately heard from a leader.

@@ -73,6 +73,9 @@ func (t *Transport) Locate(p roster.Process) {
 		if leadsTo == elsewhere && atBound == roster.Alive {
 			atName = roster.Gone // silence there is then no lost packet
 		}
+		if atName == roster.Alive && t.cfg.ChecksClientPorts && !t.accepts(p.Addr, connectTimeout) {
+			atName = roster.ClosedToClients
+		}
 		return func() { t.receiver.Located(p, atName, atBound) }
 	})
 }

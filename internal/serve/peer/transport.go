@@ -59,6 +59,8 @@ type Config struct {
 	// Neighbours returns the peer ports at which other voters of the fleet may listen on p's machine,
 	// the likeliest first. It is called off the loop. It may be nil.
 	Neighbours func(p roster.Process) []uint16
+	// ChecksClientPorts has Locate try the client port too.
+	ChecksClientPorts bool
 	// BootList is set in a pod that has an IP address of its own. See successor.go.
 	BootList *BootList
 	// IsMember, if set, reports whether this process runs a Raft node. It is called on the loop.

@@ -39,6 +39,7 @@ type nameCheck struct {
 	reached  bool // the last one found it at either address
 	// failingSince and failedAt are when the first and the last ended of the checks in a row that found it at neither, or zero.
 	failingSince, failedAt time.Duration
+	port                   clientPort
 }
 
 // A follower whose name has passed steadyAfter checks is checked steadyFactor times less often. Those are half of an idle fleet's DNS queries.
@@ -71,6 +72,7 @@ func (n *Names) End(clock *timers.Clock, p roster.Process, atName, atBound roste
 		return ByName, ByName
 	}
 	before, wasSilent := c.reach, c.silent
+	atName = n.weighClientPort(clock.Now, p.Slot, atName)
 	c.reached = atName == roster.Alive || atBound == roster.Alive
 	c.answered, c.silent = true, atName == roster.Unknown
 	c.passed++
