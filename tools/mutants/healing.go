@@ -27,7 +27,7 @@ var healingMutants = []mutant{
 	{"healing: the minute runs while the originals serve", "TestVotersThatHaveLongBeenCutOffOutwaitAPauseToo", []edit{
 		{"tuning/timers/lull.go", " && !(l.wasRecent && next.wasRecent)", ""},
 	}},
-	{"healing: the first to wake ends a fenced survey", "TestAFencedGroupOutwaitsAPauseOfFortySeconds", []edit{
+	{"healing: the first to wake ends a fenced survey", "protocol/evidence.TestAFencedSurveyWaitsForTheOthersOnceOneOfThreeHasWoken", []edit{
 		{"protocol/evidence/verdict.go", "v.Unaccounted = apart.Unaccounted", "if apart.MayRunUnseen { v.Unaccounted = apart.Unaccounted }"},
 	}},
 	{"healing: a voter that restarts goes on counting as silent", "operate/heirs.TestAnHeirWaitsForOneIncumbentsWholeSilence", []edit{

@@ -31,6 +31,12 @@ var shutOutMutants = []mutant{
 	{"a restart clears a leader's crashes", "TestLeadershipStaysAwayFromAVoterThatKeepsCrashing", []edit{
 		{"tuning/succession/avoid.go", "losses: r.losses, ", ""},
 	}},
+	{"a dark founder passes for a slow one", "TestNobodyWaitsLongForAFounderWhoseHostGoesDark", []edit{
+		{"protocol/voter/promiser.go", "return p.founderIsDark", "return false"},
+	}},
+	{"a founder that seems dark never gets longer", "TestASlowFounderThatSeemsDarkIsGivenLongerInTheEnd", []edit{
+		{"protocol/voter/promiser.go", "p.rememberTheDark()", ""},
+	}},
 	{"a name that leads to the bound address is not dialled", "serve/peer.TestLocateDialsEvenANameThatLeadsToTheBoundAddress", []edit{
 		{"serve/peer/probe.go", "return t.lookAt(p.Bound, p.Boot, nil), boundAlone", "return roster.Alive, boundAlone"},
 	}},

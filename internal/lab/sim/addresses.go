@@ -173,9 +173,9 @@ func (n *Network) probe(from *Process, target roster.Process) {
 
 // knock makes no handshake, so a paused process's kernel answers it.
 func (n *Network) knock(from *Process, target roster.Process) {
-	n.world.After(n.latency(), func() {
+	n.world.After(time.Millisecond, func() {
 		s := n.boundTo(from, target)
-		accepted := s != nil && !s.closed && !s.listener.dead && !n.cut[from.side][s.listener.side] && !n.cut[s.listener.side][from.side]
+		accepted := !n.dropsKnocks && s != nil && !s.closed && !s.listener.dead && !n.cut[from.side][s.listener.side] && !n.cut[s.listener.side][from.side]
 		from.input(func(now time.Duration) { from.voter.Knocked(now, target, accepted) })
 	})
 }

@@ -16,6 +16,8 @@ const sides = 3
 // Network carries messages between processes. Left alone it keeps their order,
 // as the TLS connections that it stands for do; the adversary does not.
 type Network struct {
+	dropsKnocks bool // as if every bound address were hidden
+
 	world *World
 	// named and bound say where each name and each bound address leads.
 	named, bound map[string]*socket

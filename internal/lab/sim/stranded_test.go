@@ -71,10 +71,31 @@ func TestNobodyWaitsLongForAFounderThatStaysDead(t *testing.T) {
 	})
 }
 
-func TestOpenBugAFounderWhoseHostGoesDarkIsWaitedFor(t *testing.T) {
-	showsOpenBug(t, "four voters wait over a minute for the fifth", func(w *World) bool {
-		seventhFounder(w, atRestWithWitnesses(w, 2)).Vanish()
-		return !w.Within(time.Minute, someoneLeads(w))
+func TestNobodyWaitsLongForAFounderWhoseHostGoesDark(t *testing.T) {
+	scenario(t, func(w *World) {
+		founder := seventhFounder(w, atRestWithWitnesses(w, 2))
+		founder.Vanish()
+		w.Require("there is a leader within a minute", w.Within(time.Minute, someoneLeads(w)))
+		founder.Restart()
+	})
+}
+
+// No knock reaches anybody, and every founding takes longer than the first timeouts.
+func TestASlowFounderThatSeemsDarkIsGivenLongerInTheEnd(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		w.Run(30 * second)
+		onlyCoordinator(w, 4)
+		w.dropsKnocks = true
+		slow := w.Catch(func(p Packet) bool {
+			if is[message.BeginEra](p) {
+				w.After(20*second, p.deliver)
+			}
+			return is[message.BeginEra](p)
+		})
+		defer slow.Lift()
+		restartAll(five)
+		w.Require("there is a leader", w.Within(10*time.Minute, someoneLeads(w)))
 	})
 }
 

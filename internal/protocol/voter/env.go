@@ -48,6 +48,7 @@ type env struct {
 	relayed    []relayedBy       // since the last turn; see relay.go
 
 	suspected []roster.Process // with no boot keys; see noteNewcomer
+	foundDark []roster.Process // likewise; see darkfounder.go
 
 	outdated outdatedPeer
 	// outdatedKeys are the boot keys of the latest such processes.
