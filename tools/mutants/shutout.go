@@ -37,6 +37,9 @@ var shutOutMutants = []mutant{
 	{"a founder that seems dark never gets longer", "TestASlowFounderThatSeemsDarkIsGivenLongerInTheEnd", []edit{
 		{"protocol/voter/promiser.go", "p.rememberTheDark()", ""},
 	}},
+	{"two lossy voters hide each other", "TestALossyLeaderYieldsThoughAnotherVoterIsLossyToo", []edit{
+		{"tuning/succession/holdups.go", "fewest = min(fewest, rest)", "fewest = max(fewest, rest)"},
+	}},
 	{"a name that leads to the bound address is not dialled", "serve/peer.TestLocateDialsEvenANameThatLeadsToTheBoundAddress", []edit{
 		{"serve/peer/probe.go", "return t.lookAt(p.Bound, p.Boot, nil), boundAlone", "return roster.Alive, boundAlone"},
 	}},

@@ -56,6 +56,15 @@ func TestALeaderWithAGreyFailureYieldsOnce(t *testing.T) {
 	}
 }
 
+func TestALossyLeaderYieldsThoughAnotherVoterIsLossyToo(t *testing.T) {
+	const length = 30 * second
+	scenario(t, func(w *World) {
+		a, b, c, d, e := busy(w, length)
+		losePackets(w, 0.05, a, b)
+		w.Require("another leads", w.Within(length, func() bool { return leaderAmong(b, c, d, e) != nil }))
+	})
+}
+
 func TestLeadershipStaysWhenEveryVoterHasTheSameGreyFailure(t *testing.T) {
 	const length = 15 * second
 	faults := map[string]func(*World, ...*Process){

@@ -71,11 +71,29 @@ func (t *holdUpTable) exceed(slot, least int) bool {
 	_, short := t.count(slot, 0)
 	least = (least + short/4) << (2 * t.yielded)
 	for length := range lengths {
-		if own, others := t.count(slot, length); own >= least+3*others {
+		own, others := t.count(slot, length)
+		if own >= least+3*others || own >= max(least, chanceHoldUps)+chanceHoldUps+12*t.amongBestThree(slot, length) {
 			return true
 		}
 	}
 	return false
+}
+
+// amongBestThree returns the fewest hold-ups on the links among any three of the other voters. A second lossy voter
+// would otherwise hide the first. The best three may only be lucky, so it takes more to be found worse than those.
+func (t *holdUpTable) amongBestThree(slot, length int) int {
+	_, others := t.count(slot, length)
+	fewest := others
+	for second := range t.of {
+		rest := others
+		for peer := range t.of {
+			if second != slot && peer != slot {
+				rest -= int(t.of[second][length][peer]) + int(t.of[peer][length][second])
+			}
+		}
+		fewest = min(fewest, rest)
+	}
+	return fewest
 }
 
 func (t *holdUpTable) penalty(slot int) time.Duration {
