@@ -55,5 +55,5 @@ The old build already left a leader that lacks CPU. The p99 of 76 ms that had be
 
 ## What remains
 
-- Two lossy voters in one group hide each other, as when a whole zone loses packets.
-- A leader that uses half a core stays, even if its host loses packets. The kernel's count of retransmissions would tell that from its own work.
+- Two lossy voters [no longer hide each other](bugs/two-lossy-voters-hid-each-other.md), but the lead may pass from one to the other.
+- A leader that uses a third of a core stays, even if its host loses packets. The kernel's count of retransmissions might tell that from its own work. That was not built: an overloaded machine drops packets too, and the last rule that blamed a busy leader [moved the lead for nothing](bugs/leadership-moves-for-nothing.md).

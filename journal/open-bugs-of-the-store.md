@@ -2,7 +2,7 @@
 
 Where no attempt is named, these are arguments, which nobody else has checked.
 
-**A wider tag in cursors.** Anchored cursors have 15 bits to spare, which would make [a shared tag](../docs/limits.md#a-listing-across-a-restore-that-nothing-remembers) rarer, though never impossible. We gave the proxy a cursor with a tag of 27 bits. Its next page was an error, since it packs the tag with the map's hash and the group into 63 bits. Released proxies pack it so too, and could not scan a restored fleet. So the tag keeps 12 bits.
+**A wider tag in cursors.** Anchored cursors have 15 bits to spare, which would make [a shared tag](../docs/known-issues.md#a-listing-across-a-restore-that-nothing-remembers-can-skip-sessions) rarer, though never impossible. We gave the proxy a cursor with a tag of 27 bits. Its next page was an error, since it packs the tag with the map's hash and the group into 63 bits. Released proxies pack it so too, and could not scan a restored fleet. So the tag keeps 12 bits.
 
 **node-redis after a power cut that one voter does not survive.** A voter that has just started names each group's preferred leader, and node-redis waits for ever for one that is down: calls on 3 of 9 keys hung. We tried a `reconnectStrategy` that gives up after 20 attempts. All 9 keys then failed for good, even with no voter down, since the library keeps a client that has given up. So [the advice](../docs/limits.md#faults-of-other-programs) stays. Holding the map back until every leader is known would shut clients out while any group is down, and was not built.
 
@@ -17,3 +17,5 @@ Where no attempt is named, these are arguments, which nobody else has checked.
 **ETags during an upgrade** have been [fixed since](bugs/an-old-gateway-showed-another-etag.md).
 
 **A snapshot that could not be loaded after random writes in a restore.** It did not show again in 1,500 runs of 100 random entries on a closed store of level 6, nor in 1,500 on an open one, with a load after every entry. An honest leader logs no client's write while its store is closed.
+
+**node-redis, a second look.** A refusal of the map for node-redis alone, until a voter has heard from every group, was weighed and not built. Only departures from `fleet.toml` are spread, so a voter cannot tell a group that it has not heard from one whose preferred voter leads. That takes a new datagram. No proof says that it cannot be fixed.

@@ -13,6 +13,13 @@ Test: `TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut`.
 Part the voters into X, Y and Z: two hosts, one and two, or else the three zones. The witness must serve while Z is down, and must lose nothing if X is restored. In one run X and Y give a receipt while Z is down. Then the power fails, X and the groups' disks are restored to the instant at which Z went down, and Y stays dark. In the other the power fails at that instant, and Y stays dark. X and Z find the same bytes in both, and must not restart in the first.
 Tests: `TestAWitnessWaitsForDarkSlotsThatAloneShowARollback` and `TestOneHonestDiskOfAWitnessShowsARollback`.
 
+## Three voters at new addresses
+
+In one run three voters are killed, and their volumes start at new addresses. In the other they are cut off from everything at that instant, and copies start there. Every process that the five can reach sees the same in both.
+So a group that restarts in the first restarts in the second, where the originals are a quorum that no entry has retired. They go on voting and committing, so two processes count for each of three slots at once, against promise 3. A lease could stop them only by trusting their clocks. And this is both a loss of the majority and an ambiguous replacement, for which promise 5 demands a latch.
+One copy of a silent voter differs: there a quorum retires the original before the copy counts. In a witness the second run also forks saved writes. In a data group it loses none, which is why `fenced` can be offered.
+Test: `TestThreeVotersThatLeaveSilentAddressesNeedAnOperator`. [Its readers](bugs/a-restart-on-its-own-disk-needs-help.md) did not all agree.
+
 ## Voters that all take new names at once
 
 Take one run for each set of addresses that the others could have moved to. A process has the same files in all, and nothing answers at any address in those. Test: `TestAGroupAndItsWitnessThatAllMoveAtOnceMeetOnlyByTheFile`.
@@ -36,6 +43,7 @@ A process that alone is paused is told by its open port, and [gets a minute](bug
 ## Undated IDs
 
 In one run the ID was applied and then lost. In the other it was never sent. The group has the same state in both, and receives the same bytes. In the second it must apply the write.
+It could refuse both for one window after a loss, which was built, and dropped for its outage. That only postpones the same decision, since a program repeats a refused write. No rule can give the first reply, which was lost.
 Test: `TestAProgramsOwnUndatedIDCountsAsNewAfterALossyRecover`.
 
 ## A failure that a loss voids
@@ -68,10 +76,10 @@ Test: `TestTheLastLeaderOfALaterTrialLatchesAnHonestRestart`.
 
 Such a fleet has the same bytes as a new one. Test: `TestAFleetOfWhichNothingIsLeftIsFormedAsNew`.
 
-## A dead voter's clock
+## Slow clocks beside a dead voter
 
-In one run all five clocks are fast, a voter dies, and two followers' are corrected. In the other all five are right, a voter dies, and two followers' go slow. The leader sees the same in both, and in the second it must not stop the timers, since [two wrong clocks change nothing](../docs/internals/exactly-once.md#the-groups-date).
-The two runs do look alike, but the choice between them was wrong: [the timer is now late in both](bugs/a-dead-voters-clock-deleted-live-sessions.md). A second reader (a model) has checked that no rule within the group is on time in one and never early in the other.
+In one run all five clocks are fast, a voter dies, and two followers' are corrected. In the other all five are right, a voter dies, and two followers' go slow. The leader sees the same in both, so a timer that is on time in the second is early in the first, and deletes a live session.
+So [the timer is late in both](bugs/a-dead-voters-clock-deleted-live-sessions.md). A second reader (a model) has checked that no rule within the group is on time in one and never early in the other.
 
 ## Clocks that were ahead for minutes
 
@@ -82,14 +90,6 @@ Test: `TestABirthThatIsForgottenBeforeClocksAreCorrectedRefusesNewIDs`.
 
 In one run voters with fast clocks saved a write, and every trace of it is gone. In the other it never did. The recovery sees the same in both.
 Test: `TestARecoverWithNoRecordLeavesOutTheIDsThatAFastLeaderAccepted`.
-
-## A listing across a restore that nothing remembers
-
-Take one run for each tag that the forgotten restore could have had. The new restore sees the same in all, so whichever tag it picks is the old one in one of them. A longer tag would not fit the 63 bits in which clients keep the proxy's cursor.
-Witnesses that were rolled back look like current ones. They keep one number, from which a founder steps by at most 2,047, so that with current ones no tag comes again in 4,094 restores.
-Tests: `TestARestoreThatNothingRemembersCanShareItsTag` and `TestWitnessesThatWentBackPastARestoreRarelyGiveItsTag`.
-
-The tag has 23 bits. The chance that it fits is one in 2,047 if the witnesses were rolled back to a still earlier restore. Until an upgrade to feature level 7 is finished, it is one in 4,094 where both have forgotten, and certain after such a rollback.
 
 ## A new consumer after the names are lost
 
@@ -127,4 +127,4 @@ The client sees the same handshake from the thief as from the voter, and a voter
 ## A thief with a seat
 
 In one run a voter is rebuilt on an empty disk, is elected, and passes on a client's delete. In the other a thief does the same with no client.
-Redis clients do not sign their commands, so followers get the same bytes in both, and must apply them in the first. Test: `TestASeatedThiefDeletesASessionThatNoClientDeleted`.
+Redis clients do not sign their commands, so followers get the same bytes in both, and must apply them in the first. To ask an operator before each rebuild would stop only a thief that has the certificate and not the disk. With both it looks like a restart, which promise 4 must seat. Test: `TestASeatedThiefDeletesASessionThatNoClientDeleted`.

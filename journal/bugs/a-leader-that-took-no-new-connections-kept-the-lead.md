@@ -11,7 +11,7 @@ A leader whose host lost packets of over 1,400 bytes kept the lead too, or was h
 A leader of which two followers say so hands over, and is not preferred for a minute. No leader hands over to a preferred voter until a fresh check has reached it.
 At first a leader handed over only to a voter that its own checks had reached. With large packets lost those fail too, and one run of the tester's script stayed down. A voter that is only silent will now do.
 
-The check is of the peer port. The client port was not tried: a firewall may rightly admit only clients there, and every voter would then look unreachable from some zone.
+The check is of the peer port. The client port [came later](a-leader-whose-client-port-is-closed-keeps-the-lead.md).
 
 **Cost.** About five handshakes in ten seconds for each group. A leader's name is now looked up every 10 s, where it was every 40 once it had passed six checks.
 

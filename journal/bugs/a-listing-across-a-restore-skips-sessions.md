@@ -15,7 +15,7 @@ An older proxy fails to list such a group. A group that an older build restored 
 **Two successive restores still got the same tag once in 4,095 times,** since it was a hash. It cannot be longer, as it has to fit inside the 63 bits of the proxy's cursor.
 Restores are now numbered, and the witnesses' ceilings keep the number. A plain count in the log would have been worse than the hash: after a rollback past one restore, the next would get its tag for certain.
 So without a witness's word the founder takes a random step from the log's number. Tags from the clock were also weighed, but the restore before may be any time ago, so the chance would have stayed.
-[A limit](../../docs/limits.md#a-listing-across-a-restore-that-nothing-remembers) remains. No group serves below level 4 any more, so the case without tags is gone.
+[A limit](../../docs/known-issues.md#a-listing-across-a-restore-that-nothing-remembers-can-skip-sessions) remains. No group serves below level 4 any more, so the case without tags is gone.
 
 **From feature level 7 the tag has 23 bits.** "It cannot be longer" was wrong: the proxy XORs the tag into its hash of the map, which has 23. A plain `SCAN` keeps 4 bits for its count of moves, and XORs the wraps into the tag as before, multiplied by an odd number so that they do not cancel a restore's short step.
 
@@ -30,7 +30,9 @@ If hash slots have also moved, a changed count or hash can cancel a changed tag,
 
 **A second reader** (a model) found that the proof holds: with a finite cursor and no trace of R, some chance must remain. The figure of 2,047 is forced only while a witness keeps one number, and 4,094 restores are to be told apart. The limit now says so, and that below level 7 rolled-back witnesses give the same tag for certain.
 
-**Tests.** `session.TestARestoreThatNothingRemembersCanShareItsTag`, `session.TestWitnessesThatWentBackPastARestoreRarelyGiveItsTag`, `session.TestAnUpgradeEndsNoListingAndTheNextRestoreEndsAll`,
+**It is an open bug again.** The proof is only of cursors that name a row. A reviewer (a model) pointed out that cursors in the order of hashes would be a fix, at the price of another index. That was not built.
+
+**Tests.** `session.TestOpenBugARestoreThatNothingRemembersCanShareItsTag`, `session.TestWitnessesThatWentBackPastARestoreRarelyGiveItsTag`, `session.TestAnUpgradeEndsNoListingAndTheNextRestoreEndsAll`,
 `test.TestAListingThatSpansARestoreFailsRatherThanSkipSessions`, `session.TestACursorFromBeforeARestoreIsRefused`, `proxy.TestAScanKeepsACursorsTagAndStartsAgainAfterARestore`,
 `session.TestNoRestoreHasTheTagOfTheOneBefore`, `session.TestWithWitnessesNoTagComesAgainThoughEveryDiskIsLost` and `sim.TestARestoreOnEmptyDisksIsNumberedFromTheWitnesses`.
 

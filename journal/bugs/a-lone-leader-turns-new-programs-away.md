@@ -11,3 +11,6 @@
 **Cost.** Ten datagrams a second from such a leader. If every other group is down too, it still cannot tell, and sends clients away in spells. So it does while it passes over more than about three that are down.
 
 **Test.** `TestALoneLeaderThatAnotherGroupAnswersSendsNobodyAway`, `TestAVoterIsInTouchWhileMostOfTheNextGroupAnswer`, `TestAVoterAsksEachOtherGroupUntilOneAnswers`.
+
+**A proof that what stays cannot be fixed, which nobody has checked.** In one run a leader is cut off from every other voter of the fleet, which serve. In the other those are all down, and return later. The leader hears nothing in both.
+A stock client leaves a voter only if it is sent away, so in the first it must be. In the second that sends away a program which has no other voter to ask. So some client is badly served in one run, and the spells share that between the two. The proof does not cover phpredis in a fleet of one group, which could be redirected as in larger fleets, and would then get failed connections in place of `CLUSTERDOWN` in an outage.

@@ -34,4 +34,6 @@ If the originals wake at different moments, a copy can still get the slot of one
 
 With the minute, the copies of `witnessed-copies` and `features-copies` no longer fence their originals, which are cut off for 20 s at most. `fenced-pause` ends with a pause in which they do.
 
+Whether that scenario meets a survey as the originals wake depends on its seed, so `TestAFencedSurveyWaitsForTheOthersOnceOneOfThreeHasWoken` checks that rule alone.
+
 Tests: `TestAFencedGroupOutwaitsAPauseOfFortySeconds`, `TestVotersThatHaveLongBeenCutOffOutwaitAPauseToo`, `TestAFencedGroupsMinuteOutlastsItsWitnessesElections`, `TestAFencedGroupWaitsItsMinuteOnlyForVotersThatMayBeAlive` and `TestThePodNetworkNeedsAChoiceOfRollCall`.

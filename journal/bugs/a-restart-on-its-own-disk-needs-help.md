@@ -2,7 +2,7 @@
 
 **Found by** the outside review of `6876a3c`.
 
-This bug is open. It breaks promise 4 in two cases, in both of which the group has lost its majority. Nothing is lost.
+The first case is now [a limit](../../docs/limits.md#three-voters-at-new-addresses), and the second is open. It breaks promise 4 in two cases, in both of which the group has lost its majority. Nothing is lost.
 
 **How it shows.** In the simulator, the voters below restart on their own disks, and the group stays down.
 
@@ -27,7 +27,7 @@ The notice would have to stop counting while the voters that it names are silent
 
 **Cost.** Nothing was changed.
 
-**Tests.** `TestOpenBugThreeVotersThatLeaveSilentAddressesNeedAnOperator` and `TestOpenBugAThirdVoterThatRestartsWhileTwoAreDownDoesNotRejoin`.
+**Tests.** `TestThreeVotersThatLeaveSilentAddressesNeedAnOperator` and `TestOpenBugAThirdVoterThatRestartsWhileTwoAreDownDoesNotRejoin`.
 
 **A second reader (a model) checked the proof for new addresses, and it holds.** In its present form the three are cut off from the witnesses too, so nobody outside them can tell the runs apart. What the second run would break differs by the kind of group.
 In a witness the three go on saving, so a restart forks it. In a data group they get no receipts, so no write is lost. There a restart breaks only promise 3: copies report ready, while their originals still elect and commit.
@@ -37,3 +37,6 @@ A design in which a witness had to approve each vote and commit would mend the s
 
 **A third reader (a model) was asked to refute the argument for new addresses, so that it could become a limit.** It holds for a witness, but for a data group it is a policy and no proof. Under `fenced`, in the second run, the originals were never ready and gave no result, and the copies served after 65 s with nothing lost.
 One copy of a silent voter is seated by design, and is just as ambiguous. What remains against `fenced` is that the originals still elect and commit among themselves, unseen by any client. So the entry stays an open bug.
+
+**A fourth reader (a model) checked the narrower claim that no fix keeps promises 3, 4 and 5, and it holds.** The third reader showed that a data group can restart with no loss, and that is so. But `fenced` does it by letting two processes vote for one slot at once, and by not latching in just the case that promise 5 names.
+That no client sees the originals' commits excuses neither. So the case became a limit, whose text says that a data group may choose otherwise.

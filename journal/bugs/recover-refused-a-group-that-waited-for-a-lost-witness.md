@@ -13,3 +13,7 @@
 **Cost.** Two optional fields in messages. Such a survey makes the leader scan its log.
 
 **Test.** `TestAGroupWhoseLeaderWaitsForALostWitnessCanBeRecovered` and `TestALateRecoverStopsNoGroupWhoseWitnessHasReturned`. The tester's script was rerun with `--all` in place of `--group 0`, since a recover of one group is refused while another that has lost a record goes unchecked.
+
+**A proof that what stays cannot be fixed, which nobody has checked.** Witness A is away, and B records the group's last write. In one run B then fails, and A returns. In the other B is only cut off, together with copies of three of the group's voters, which restart with B alone, as they must be able to while A is away.
+The group's voters and A see the same in both, and A holds nothing from after it left. So if they go on in the first run, two eras answer in the second. The way out is never to drop a record, and then one witness's outage stops every restart.
+The second run needs those copies to find their originals dead, or `roll_call = "fenced"`. Duplicated addresses do that, and the manual promises that only one set of voters answers even then.

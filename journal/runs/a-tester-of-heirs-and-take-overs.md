@@ -27,7 +27,7 @@ Clients ran at an eighth to a third of their usual rate. The first seven rows ha
 
 The first build's runs had up to four scenarios on those cores at once, which was too many.
 
-- In `disks`, five voters moved to new addresses and latched, which is [a known issue](../../docs/known-issues.md#three-voters-at-new-addresses-wait-for-an-operator). The scenario then ran out of time, so nothing was read back.
+- In `disks`, five voters moved to new addresses and latched, which is [a known issue](../../docs/limits.md#three-voters-at-new-addresses). The scenario then ran out of time, so nothing was read back.
 - In `upgrade-mixed`, five calls ended 3.8 s after their contexts, within 50 ms of each other. And the last reading back had done 5,110 of 6,093 keys, at a steady pace, when its minute ended. No answer was wrong.
 - In `upgrade`, one call was 3.2 s late. The way forward took 193 s, and the way back was still going from host to host at its limit of 200 s. The tester ended that run.
 

@@ -16,7 +16,7 @@ A model that wrote none of the changes did this, on three cores of a crowded mac
 | | `crashes`, `freezes`, `attempt-at-a-cut-off-leader` | 23 faults | 209,771 | 0 |
 | | `disks` | 15 faults | 182,860 | **2** |
 
-Both breaches came from one fault: five voters were killed, and started at new addresses, with no voter of the fleet at the old ones. The group latched, which breaks promise 4, so the Go client did not find it. That is [a known issue](../../docs/known-issues.md#three-voters-at-new-addresses-wait-for-an-operator), and nothing was lost.
+Both breaches came from one fault: five voters were killed, and started at new addresses, with no voter of the fleet at the old ones. The group latched, which breaks promise 4, so the Go client did not find it. That is [a known issue](../../docs/limits.md#three-voters-at-new-addresses), and nothing was lost.
 
 All but `pause-40s` and `drain` had a half or a third of their usual load, and shorter storms.
 

@@ -60,7 +60,7 @@ In the two records that were examined, it took up to 0.9 s to make a flood, and 
 We suspected the new rules for admission, and ran the builds before and after them in turn (seeds from 710451). Both builds shed nothing once on shared cores. With the cores to itself, each run shed writes: 37,103 and 114,148 before, and 11,224 to 148,196 after.
 The scenario is unchanged, so it can end like this again on a crowded machine. It should make its floods before it freezes the followers.
 
-**Not run:** the scenarios that break promise 4 by [a known issue](../../docs/known-issues.md#three-voters-at-new-addresses-wait-for-an-operator), such as `new-addresses`, and those of pods, sites and clocks.
+**Not run:** the scenarios that break promise 4 by [a known issue](../../docs/limits.md#three-voters-at-new-addresses), such as `new-addresses`, and those of pods, sites and clocks.
 
 ## The reading
 
@@ -86,4 +86,4 @@ The final product, as of `df48073c`, ran 14 scenarios on 32 cores, ten at a time
 | scenarios | promises |
 |---|---|
 | `drain`, `witnessed-copies`, `features-copies`, `pools`, `functions`, `pods`, `upgrade-mixed`, `overlaps`, `overlaps-disks-moves`, `pause-40s-three-leaders`, `proxy`, `two-sites`, `large-ext4` | held |
-| `disks` | **4, 20, 34 and 36 were broken,** as [before release 6](the-last-checks-of-level-6.md). All five voters of a group returned at new addresses, and latched: "the incumbents of slots [0 1 2 3 4] are silent". That is [a known issue](../../docs/known-issues.md#three-voters-at-new-addresses-wait-for-an-operator) |
+| `disks` | **4, 20, 34 and 36 were broken,** as [before release 6](the-last-checks-of-level-6.md). All five voters of a group returned at new addresses, and latched: "the incumbents of slots [0 1 2 3 4] are silent". That is [a known issue](../../docs/limits.md#three-voters-at-new-addresses) |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path"
@@ -112,6 +113,31 @@ func expectLatch(promises []int, why string, v []*voter) {
 	revive(v...)
 	expect(promises, await(patience, anyIn("recovery-required", v...)), "group %d did not latch, though %s", v[0].group, why)
 	sleep(2)
+}
+
+// moveAndRecover kills three or more of a group, and starts them at new addresses while the old ones are silent. They could be
+// copies, so the group must latch. An operator's plan must then list no loss, and none is excused in the record.
+func moveAndRecover(group, moved []*voter) {
+	const why = "three voters or more had left silent addresses"
+	var rules []string
+	for _, x := range moved {
+		port := atoi(x.addr[strings.LastIndex(x.addr, ":")+1:])
+		rules = append(rules, fmt.Sprintf("ip daddr %s tcp dport %d drop", x.ip(), port+1))
+	}
+	defer w.filter(rules...)()
+	kill(moved...)
+	for _, x := range moved {
+		x.addr = w.away(x)
+	}
+	lift := ban(p(5, 21, 197), why, moved...)
+	revive(moved...)
+	expectState(p(5, 21), "recovery-required", why, group...)
+	sleep(2)
+	plans := len(rec.Plans)
+	planFor(group)
+	lift()
+	expect(p(28, 34), w.mend(group[0].group), "recover did not mend group %d", group[0].group)
+	expect(p(1, 28), len(rec.Plans) == plans, "a plan listed a loss, though every disk was its voter's latest")
 }
 
 // diskFaults stay within the limits that the documents state.
@@ -258,14 +284,7 @@ var diskFaults = []fault{
 	}},
 	storm,
 	{"move all five to new addresses", func(v []*voter) {
-		kill(v...)
-		for _, x := range v {
-			x.addr = w.away(x)
-		}
-		revive(v...)
-		if !settle(p(4, 20, 34), v...) {
-			defer w.mend(v[0].group)
-		}
+		moveAndRecover(v, v)
 		ctx, cancel := patiently()
 		defer cancel()
 		expect(p(36), goClients[0].Ping(ctx) == nil, "the Go client did not find group %d", v[0].group)

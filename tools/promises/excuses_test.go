@@ -162,7 +162,7 @@ Alias "b" is on two sessions. To take it from "k3": --take 03. To take it from "
 }
 
 func TestEachExcuseIsAProvenLimit(t *testing.T) {
-	for _, test := range []string{"TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut", "TestACopyOfASilentVoterBecomesReady"} {
+	for _, test := range []string{"TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut", "TestACopyOfASilentVoterBecomesReady", "TestThreeVotersThatLeaveSilentAddressesNeedAnOperator"} {
 		if !strings.Contains(read("../../docs/limits.md"), "`"+test+"`") {
 			t.Errorf("the check excuses what %s shows, which limits.md lacks", test)
 		}

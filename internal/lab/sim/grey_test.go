@@ -65,6 +65,15 @@ func TestALossyLeaderYieldsThoughAnotherVoterIsLossyToo(t *testing.T) {
 	})
 }
 
+func TestOpenBugABusyLeaderStaysOnALossyLink(t *testing.T) {
+	showsOpenBug(t, "it still leads", func(w *World) bool {
+		a, _, _, _, _ := busy(w, 10*second)
+		a.Load.Own = 0.5
+		losePackets(w, 0.05, a)
+		return !w.Within(10*second, func() bool { return !a.leads() })
+	})
+}
+
 func TestLeadershipStaysWhenEveryVoterHasTheSameGreyFailure(t *testing.T) {
 	const length = 15 * second
 	faults := map[string]func(*World, ...*Process){

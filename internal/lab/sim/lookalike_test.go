@@ -29,8 +29,8 @@ func showsLimit(t *testing.T, symptom string, script func(*World) bool) {
 	require.NoError(t, err)
 }
 
-func TestOpenBugThreeVotersThatLeaveSilentAddressesNeedAnOperator(t *testing.T) {
-	showsOpenBug(t, "three voters that restarted on their own disks do not rejoin", func(w *World) bool {
+func TestThreeVotersThatLeaveSilentAddressesNeedAnOperator(t *testing.T) {
+	showsLimit(t, "three voters that restarted on their own disks do not rejoin", func(w *World) bool {
 		a, b, c, d, _ := serving(w)
 		for _, p := range []*Process{a, b, c} {
 			p.Vanish()

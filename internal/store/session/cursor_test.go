@@ -2,6 +2,8 @@ package session
 
 import (
 	"testing"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 // listAcrossARestore takes one session, restores the store, and asks for the rest of the five.
@@ -71,10 +73,12 @@ func sharing(witnessed, choices uint64) (shared int) {
 	return shared
 }
 
-func TestARestoreThatNothingRemembersCanShareItsTag(t *testing.T) {
-	if shared := sharing(0, 8_384_511); shared != 1 {
+func TestOpenBugARestoreThatNothingRemembersCanShareItsTag(t *testing.T) {
+	shared := sharing(0, 8_384_511)
+	if shared > 1 {
 		t.Errorf("%d of the founder's choices share it", shared)
 	}
+	openbug.Shows(t, shared == 1, "one of the founder's choices shares it")
 }
 
 func TestWitnessesThatWentBackPastARestoreRarelyGiveItsTag(t *testing.T) {
