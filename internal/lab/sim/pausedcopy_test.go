@@ -46,7 +46,8 @@ func TestAVoterThatMovesDoesNotWaitForAPortThatIsNotItsOwn(t *testing.T) {
 			p.Vanish()
 			at := p.Place
 			at.Slot, at.Dir = (p.Slot+1)%5, w.NewDirectory()
-			w.Start(at)
+			stranger := w.Start(at)
+			w.Catch(func(p Packet) bool { return p.From == stranger }) // or its claim would tell of the address
 		},
 	} {
 		variant(t, name, func(w *World) {
