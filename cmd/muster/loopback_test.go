@@ -8,11 +8,15 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
@@ -85,6 +89,15 @@ func TestOnLoopbackOnlyTheFleetsOwnUserAndRootNeedNoPassword(t *testing.T) {
 			password := regexp.MustCompile(`MUSTER[A-Z2-7]{20}`).FindString(f.MustRun("user", "add", "smf", "--role", "write"))
 			expect(other, voter, "AUTH smf "+password+"\r\n", "+OK")
 			expect(other, fleet.HTTPAddr(voter), get("/livez"), " 200 ")
+			binary, err := os.Open(f.Binary) // its directory is closed to that user
+			must(t, err)
+			defer binary.Close()
+			backup := exec.Command("/proc/self/fd/3", "backup", "--dir", f.Config.Dir, "--to", filepath.Join(t.TempDir(), "backup"))
+			backup.ExtraFiles = []*os.File{binary}
+			backup.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: other}, AmbientCaps: []uintptr{unix.CAP_DAC_OVERRIDE}}
+			if out, err := rig.CombinedOutput(backup); err != nil {
+				t.Errorf("another user that can read the operator's folder takes no backup: %v: %s", err, out)
+			}
 			expect(other, start("proxy", "--no-password"), "PING\r\n", "+PONG")
 			expect(other, start("udsf", "--storage", "a/b", "--no-auth"), record, " 404 ")
 		})

@@ -113,7 +113,7 @@ func optionsFromFolder(f *fleet.Config, o *client.Options) (err error) {
 		o.Addrs = append(o.Addrs, f.Voters[group]...)
 	}
 	host := fleet.HostOf(o.Addrs[0])
-	if o.Credentials == nil && f.NeedsPassword(host) {
+	if o.Credentials == nil && f.SendsPassword(host) {
 		o.Credentials = func(context.Context) (user, password string, err error) {
 			password, err = f.Password()
 			return "", password, err

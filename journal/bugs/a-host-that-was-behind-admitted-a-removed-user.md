@@ -22,6 +22,9 @@
 
 **Cost.** Four TLS handshakes at a start, and one plain request every 5 to 10 s. A voter that has no majority no longer tells a client where other groups are, and if it has just started, gives a `monitor` user no metrics. Voters need each other's HTTP ports. Seats and votes are untouched.
 
+**A second tester** (a model) found two faults in that. A round that had had its majority ended a later doubt when its last dial timed out, so a voter that was cut off admitted the user for some seconds. A round now ends only the doubt in which it began.
+And with the HTTP ports closed between hosts, every login was refused while `status` passed. Such a voter now logs a warning, and the check `logins` fails.
+
 **What is left.** A running voter that was not offered a removal takes about ten seconds to learn of it. One that reached no majority of a group is not certain to hold there. Hosts that have all lost their bundles have nothing to compare, and admit the users that they have: the first version shut every client out, as `TestTheFleetRestartsAfterAPowerCutWithNoOperatorAndEvenWithNoBundle` showed. Pods get their users from the kubelet, and are not checked.
 
-**Tests.** `TestAHostThatWasDownNeverAdmitsARemovedUser`, in which the host cannot store the change either.
+**Tests.** `TestAHostThatWasDownNeverAdmitsARemovedUser`, in which the host cannot store the change either, `TestARoundEndsNoLaterDoubtOfTheUsers`, and a case of `TestChecks`.

@@ -24,6 +24,9 @@ A Unix socket would need none of that, but stock cluster clients follow `MOVED` 
 Other users' programs need a login, or an option.
 
 **Why that cannot be mended.** Take two runs, in which the owner and another user send the same bytes from the same port, close, and are accepted late. The kernel has by then replaced each caller's socket by a remnant with no user,
-and a TCP segment names none. So the server sees the same in both, and must refuse the second. Only a privileged packet filter could record the user earlier. Nobody else has checked this argument.
+and a TCP segment names none. So the server sees the same in both, and must refuse the second. Only a privileged packet filter could record the user earlier.
+A tester (a model) agreed, for unprivileged TCP on this kernel. A socket filter that held back the FIN might mend it, but an ordinary user was refused one.
+
+**That tester's find.** Another Unix user with an operator's folder could no longer back up or restore, since the check of a witness's seat sent no login on loopback. It now does. `bench`, `proxy --dir` and `udsf --dir` send `MUSTER_PASSWORD` there.
 
 **Tests.** `TestOnLoopbackOnlyTheFleetsOwnUserAndRootNeedNoPassword`, `TestAStrangerMustLogInWhereOthersNeedNot`, and those of the package.

@@ -105,7 +105,8 @@ func (c *Caller) checkSeat(ctx context.Context, conn *tls.Conn, addr string, nam
 		return err
 	}
 	request.Header.Set(ProofHeader, "please")
-	if c.fleet.NeedsPassword(request.URL.Hostname()) {
+	// Even on loopback, any Unix user but the fleet's must log in.
+	if c.fleet.NeedsPassword(request.URL.Hostname()) || !c.fleet.AdmitsAnyone() && c.hasLogin() {
 		login, err := c.login()
 		if err != nil {
 			return err

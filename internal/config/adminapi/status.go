@@ -37,6 +37,8 @@ type Status struct {
 	Layout string `json:"layout,omitzero"`
 	// Bundle is the ID of the bundle in its folder, if there is one.
 	Bundle string `json:"bundle,omitzero"`
+	// RefusesLogins means that it has a leader, and yet cannot compare its bundle with a majority of its group.
+	RefusesLogins bool `json:"refuses_logins,omitzero"`
 	// AwaitingRestart names the settings and keys that have changed in its folder since it started.
 	AwaitingRestart []string `json:"awaiting_restart,omitempty"`
 	// HasServed means that its host has had a voter of this group, whatever its storage has now.

@@ -168,7 +168,7 @@ func (c *Config) ClientCredentials(host string) (config *tls.Config, password st
 	if c.NeedsTLS(host) {
 		config, err = c.DialTLS()
 	}
-	if err == nil && c.NeedsPassword(host) {
+	if err == nil && c.SendsPassword(host) {
 		password, err = c.Password()
 	}
 	return config, password, err

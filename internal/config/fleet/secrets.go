@@ -53,7 +53,7 @@ func (c *Config) PasswordsPath() string { return c.path(passwordsPath) }
 // Password returns the default user's password, which voters do not need.
 // The environment may give it in place of the folder.
 func (c *Config) Password() (string, error) {
-	if password := os.Getenv(passwordVariable); password != "" && os.Getenv(userVariable) == "" {
+	if password := passwordFromEnvironment(); password != "" {
 		return password, nil
 	}
 	passwords, err := readParsed(c.PasswordsPath(), parsePasswords)
@@ -61,6 +61,19 @@ func (c *Config) Password() (string, error) {
 		return "", err
 	}
 	return passwords[0], nil
+}
+
+// SendsPassword reports whether a client is to give Password. On loopback it waits to be told to, since any
+// local user could be listening at a port, but another user than the fleet's is admitted in no other way.
+func (c *Config) SendsPassword(host string) bool {
+	return c.NeedsPassword(host) || !c.AdmitsAnyone() && passwordFromEnvironment() != ""
+}
+
+func passwordFromEnvironment() string {
+	if os.Getenv(userVariable) != "" {
+		return ""
+	}
+	return os.Getenv(passwordVariable)
 }
 
 // Operators returns the keys whose orders the voters obey.

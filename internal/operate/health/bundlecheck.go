@@ -46,6 +46,16 @@ func (in *inspection) bundles() (Result, []admin.Problem) {
 	return result, append(failures, advice...)
 }
 
+// logins is made only while it fails.
+func (in *inspection) logins() (Result, []admin.Problem) {
+	problems := in.byHost(func(p admin.Process) bool { return p.Status.RefusesLogins },
+		"refusing every login, for want of a majority to compare users with", "Open the voters' HTTP ports to each other.")
+	if problems == nil {
+		return notMade, nil
+	}
+	return Failed, problems
+}
+
 // adviseOnlyPullIfBehind withholds the cures for the whole fleet if the folder is out of date.
 // It may lack groups, moves or keys, so what it finds wrong may be its own fault.
 func (in *inspection) adviseOnlyPullIfBehind() {

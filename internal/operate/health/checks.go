@@ -42,6 +42,7 @@ var checks = []struct {
 		"not every voter has this folder's layout", (*inspection).layout},
 	{"bundle", "every voter has the fleet's latest files", "not every voter has the fleet's latest files",
 		(*inspection).bundles},
+	{"logins", "every voter admits the fleet's users", "a voter refuses every login", (*inspection).logins},
 	{name: "dns", run: (*inspection).dns},
 	{"revocations", "every host that is gone has been revoked", "a host that is gone has not been revoked", (*inspection).revocations},
 }

@@ -54,6 +54,10 @@ func TestChecks(t *testing.T) {
 			func(first, _ []admin.Answer) { first[3].Status.Owners = keyspace.Even(1).OwnersDigest() },
 			[]string{"Not healthy", "failed: routes", "1 voter, on db3, is sending clients to the wrong group", "key has been replaced", "--finish"},
 		},
+		"a voter reaches no other's HTTP port": {
+			func(first, _ []admin.Answer) { first[3].Status.RefusesLogins = true },
+			[]string{"Not healthy", "failed: logins", "1 voter, on db3, is refusing every login"},
+		},
 		"three voters share a machine": {
 			func(first, _ []admin.Answer) { first[1].Status.Machine, first[2].Status.Machine = "db0", "db0" },
 			[]string{"Not healthy", "failed: placement", "Group 0: 3 of its voters are in host db0"},

@@ -43,6 +43,8 @@ type usersDoubt struct {
 	ended atomic.Pointer[chan struct{}]
 	// isFirst means that no doubt has ended since the voter started.
 	isFirst atomic.Bool
+	// isStuck means that the doubt has lasted for usersCheck beside a leader, so the HTTP ports must be at fault.
+	isStuck atomic.Bool
 	// wanted asks for a round.
 	wanted chan struct{}
 }
@@ -51,10 +53,14 @@ func (d *usersDoubt) lasts() bool { return d.ended.Load() != nil }
 
 func (d *usersDoubt) begin() { d.ended.CompareAndSwap(nil, new(make(chan struct{}))) }
 
-func (d *usersDoubt) end() {
-	d.isFirst.Store(false)
-	if ended := d.ended.Swap(nil); ended != nil {
-		close(*ended)
+// ender returns a function that ends the present doubt, and no later one: a round shows nothing of changes since it began.
+func (d *usersDoubt) ender() func() {
+	ended := d.ended.Load()
+	return func() {
+		if ended != nil && d.ended.CompareAndSwap(ended, nil) {
+			d.isFirst.Store(false)
+			close(*ended)
+		}
 	}
 }
 
@@ -91,12 +97,24 @@ func (s *server) startCheckingUsers(ctx context.Context) {
 }
 
 func (s *server) checkUsers(ctx context.Context) {
+	excusedAt := time.Now()
 	for ctx.Err() == nil {
-		if s.usersDoubt.lasts() || !s.anotherHasOurBundle(ctx) {
-			if s.lacksLeader(ctx) { // so it may be cut off, and may miss a change
+		doubted, lacksLeader := s.usersDoubt.lasts(), false
+		if doubted || !s.anotherHasOurBundle(ctx) {
+			// Without a leader it may be cut off, and miss a change. But a doubt that has just ended must not begin again.
+			lacksLeader = s.lacksLeader(ctx)
+			if lacksLeader && !doubted {
 				s.usersDoubt.begin()
 			}
 			go s.askForUsers(ctx)
+		}
+		if !doubted || lacksLeader {
+			excusedAt = time.Now()
+		}
+		isStuck := time.Since(excusedAt) > usersCheck
+		wasStuck := s.usersDoubt.isStuck.Swap(isStuck)
+		if isStuck && !wasStuck {
+			s.log.Warn("refusing every login: this voter cannot compare its users with its group's. Open the voters' HTTP ports to each other")
 		}
 		time.Sleep(usersPause)
 		wait := usersCheck
@@ -112,9 +130,6 @@ func (s *server) checkUsers(ctx context.Context) {
 }
 
 func (s *server) lacksLeader(ctx context.Context) bool {
-	if s.usersDoubt.lasts() {
-		return false // or a doubt that has just ended could begin again
-	}
 	lacks, _ := ask(ctx, s, stallTimeout, func(answer func(bool, error)) { answer(!s.hasLeader(), nil) })
 	return lacks
 }
@@ -148,7 +163,7 @@ func (s *server) askForUsers(ctx context.Context) {
 		slot int
 		err  error
 	}
-	addrs := s.otherVoters()
+	addrs, endDoubt := s.otherVoters(), s.usersDoubt.ender()
 	answers := make(chan answer, len(addrs))
 	for _, addr := range addrs {
 		go func() {
@@ -162,7 +177,7 @@ func (s *server) askForUsers(ctx context.Context) {
 			heard[a.slot] = true
 		}
 		if len(heard) > fleet.Slots/2 {
-			s.usersDoubt.end()
+			endDoubt()
 		}
 	}
 }

@@ -94,6 +94,7 @@ func (s *server) view(ctx context.Context) *view {
 	own.status.Credentials, own.status.Layout = credentials, s.layoutInUse()
 	own.status.AwaitingRestart = s.credentials.AwaitingRestart()
 	own.status.DNS = s.dnsTrouble()
+	own.status.RefusesLogins = s.usersDoubt.isStuck.Load() && s.usersDoubt.lasts()
 	if b := s.credentials.Bundle(); b != nil {
 		own.status.Bundle = b.ID()
 	}
