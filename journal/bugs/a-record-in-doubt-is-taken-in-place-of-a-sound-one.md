@@ -10,6 +10,6 @@
 
 **What failed.** The first fix chose any sound survivor first. Seed 27 of `TestRandomMoves` then had a group that could never be recovered. The command chose a record that had long been dropped, at a witness that the group no longer reads.
 
-**Cost.** Only one survivor's tail is used.
+**Cost.** Only one survivor's tail was used, until [that was mended](a-recover-took-one-tail-of-two.md).
 
 **Test.** `TestARecoveryFencesTheSoundRecordBesideOneInDoubt`, and with the old era still running, `TestARecoverFencesThePartnerOfARecordInDoubt`.

@@ -17,6 +17,9 @@ var eraMutants = []mutant{
 	{"eras: a founder leaves a record that a later era has taken", "TestARestartFencesARecoverThatHasYetToSendANote", []edit{
 		{"protocol/evidence/takeover.go", "slices.Concat(set.Records, set.Strays)", "set.Records"},
 	}},
+	{"eras: a recover takes only its survivor's tail", "TestARecoverTakesTheTailOfTheRecordThatItDoesNotGoOnFrom", []edit{
+		{"protocol/evidence/records.go", "!s.Whole() && i < len(s.Strays)", "false"},
+	}},
 	{"eras: a held-up grow founds a group that has been retired since", "TestAHeldUpGrowDoesNotFoundAGroupThatHasBeenRetiredWithNoBar", []edit{
 		{"protocol/orders/grant.go", "case o.RetiredAt != nil &&", "case false &&"},
 	}},

@@ -145,3 +145,28 @@ func TestARecordInDoubtThatIsBehindADroppedOneStopsNoRecover(t *testing.T) {
 		kept()
 	})
 }
+
+// The disks go back to before two writes. The later record has passed both, and only the other has the first in its tail.
+func TestARecoverTakesTheTailOfTheRecordThatItDoesNotGoOnFrom(t *testing.T) {
+	for doubted := range 2 {
+		variant(t, fmt.Sprint("at witness ", doubted), func(w *World) {
+			five := atRestWithWitnesses(w, 2)
+			x, behind, ahead := w.Witnesses[doubted], w.Witnesses[0], w.Witnesses[1]
+			backups := backUpAll(five)
+			ahead.DeafTo = func(*Process) bool { return true }
+			kept := save(w, "in the tail")
+			ahead.DeafTo, behind.DeafTo = nil, ahead.DeafTo
+			savePastTails(w, "lost")
+			w.Run(2 * second)
+			kill(five...)
+			behind.DeafTo = nil
+			w.Run(2 * second)
+			recoverFromThree(x, x.Processes(), x.Processes()[2].Dir)
+			w.expectLoss()
+			restartAllOn(five, backups)
+			latched(w, five[0], "its record is in doubt")
+			recoverGroup(w, five[0])
+			kept()
+		})
+	}
+}

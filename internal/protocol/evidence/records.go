@@ -138,6 +138,17 @@ func chooseSet(open []Record) (set []Record, lost witness.List) {
 // Whole reports whether every receipt that counts has come from one of the set's records.
 func (s *RecordSet) Whole() bool { return len(s.Records) > 0 && len(s.Lost) == 0 }
 
+// Tails returns the records whose tails may continue a log. Beside a survivor, any that the founder takes may have writes which that lacks.
+func (s *RecordSet) Tails() (records []*witness.Record) {
+	for _, r := range s.Records {
+		records = append(records, r.Record)
+	}
+	for i := 0; !s.Whole() && i < len(s.Strays); i++ {
+		records = append(records, s.Strays[i].Record)
+	}
+	return records
+}
+
 // List names the set's records.
 func (s *RecordSet) List() (list witness.List) {
 	for _, r := range s.Records {

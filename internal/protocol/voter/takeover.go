@@ -87,11 +87,10 @@ func (t *takeover) advance(w int, reply witness.Reply) (owned bool, err error) {
 // appendTails gives a log what it lacks of the records' tails. An entry that cannot be decrypted may
 // have been acknowledged, so only an order that lists a loss goes on without it. Later surveys are told of it.
 func (t *takeover) appendTails(state *replica.Replica, dir *datadir.Dir) error {
-	var records []*witness.Record
-	for _, r := range t.Set.Records {
-		records = append(records, r.Record)
+	unreadable, err := state.AppendTails(t.Set.Tails())
+	if !slices.ContainsFunc(t.Set.Records, func(r evidence.Record) bool { return r.HasInTail(unreadable) }) {
+		unreadable, err = witness.Position{}, nil // it is only a stray's, on which no plan counts
 	}
-	unreadable, err := state.AppendTails(records)
 	dir.Unreadable = unreadable
 	if err == nil || !t.order.GivesUp(unreadable) {
 		return err
