@@ -335,9 +335,70 @@ func TestAPlanSaysWhenOnlyAnEarlierReleaseKeepsItFromACopy(t *testing.T) {
 		rollBackAcross(f, func() { moveTo(f, 1); bar(f) })
 		e := examineAll(f)
 		f.Require("this release needs no upgrade", !rescue.NewPlan(f.operator(), e, false).Groups[1].AwaitsBuild)
-		e.Found[1].Group.Slots[0].Status.FeatureLevel = session.SalvageLevel - 1
+		e.Fleet[0].Roster.Level, e.Found[1].Group.Slots[0].Status.FeatureLevel = session.NewestLevel, session.FloorLevel
 		plan := rescue.NewPlan(f.operator(), e, false)
 		f.Require("the plan is refused, and says why", plan.GivesUpCopies() && plan.Groups[1].AwaitsBuild)
+		recoverAllLosingNoHashSlot(f)
+	})
+}
+
+// The owner's disks are from the middle of a restore, and the file has what it served afterwards.
+func TestAHalfRestoredLogTakesNoCopyAndThePlanSaysSo(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		moveTo(f, 1)
+		r := &restorer{Backup: new(Backup), w: f.World}
+		for group := range f.Groups {
+			f.Require("the backup is made", r.Cut(leaderOf(f, group)) == nil)
+		}
+		r.load()
+		f.Run(second)
+		var saved []rescue.Copy
+		rollBackAcross(f, func() {
+			r.open()
+			moveTo(f, 0)
+			bar(f)
+			askGroup(f, 0, create(f.World, "{ue}later"))
+			f.Run(second)
+			saved = f.Salvage(rescue.Finding{Group: f.look()})
+		})
+		e := examineAll(f)
+		e.Saved = saved
+		plan := rescue.NewPlan(f.operator(), e, false)
+		f.Require("the plan promises no salvage", len(plan.Groups[0].Salvaged) == 0)
+		f.Require("it names the file as given up", slices.ContainsFunc(plan.Groups[0].GivenUp, func(u rescue.Unkept) bool { return u.From.Saved != "" }))
+		for _, w := range f.Groups {
+			f.Destroy(w, noDisks)
+		}
+		for _, w := range f.Groups {
+			staysLatched(w)
+		}
+		e = examineAll(f)
+		e.Saved = saved
+		plan = rescue.NewPlan(f.operator(), e, false)
+		for _, part := range slices.Concat(plan.Stages...) {
+			awaitPart(f, plan, part)
+		}
+		stillHas(f, 0, "{ue}later")
+	})
+}
+
+func TestAPlanNamesAFileThatItDoesNotUseAndALevelThatItRaises(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		older := f.Salvage(rescue.Finding{Group: f.look()})
+		var later []rescue.Copy
+		rollBackAcross(f, func() {
+			moveTo(f, 1)
+			bar(f)
+			later = f.Salvage(rescue.Finding{Group: f.Groups[1].look()})
+		})
+		e := examineAll(f)
+		e.Saved = slices.Concat(older, later)
+		plan := rescue.NewPlan(f.operator(), e, false)
+		idle := plan.Unneeded()
+		f.Require("only the older file is not used", len(idle) == 1 && idle[0].Saved == older[0].Saved)
+		f.Require("no level is raised", plan.RaisesLevelTo() == 0)
+		plan.Groups[1].Salvaged[0].From.Level = session.NewestLevel + 1
+		f.Require("a level that the fleet has not used is named", plan.RaisesLevelTo() == session.NewestLevel+1)
 		recoverAllLosingNoHashSlot(f)
 	})
 }

@@ -44,6 +44,13 @@ func PrintPlan(p admin.Printer, plan *rescue.Plan) {
 		p.Printf("%s %s. The groups that own those have lost nothing since their last recovery, and take no copy. Keep the folder unless that recovery used it.\n",
 			p.Alarm("Not used:"), describeUnkept(u))
 	}
+	for _, c := range plan.Unneeded() {
+		p.Printf("%s %s. This plan takes nothing from it.\n", p.Alarm("Not used:"), describeCopy(c))
+	}
+	if level := plan.RaisesLevelTo(); level > 0 {
+		p.Printf("%s a salvaged copy needs feature level %d, which this fleet has not used. Builds below that level are refused from then on.\n",
+			p.Alarm("No rollback:"), level)
+	}
 	if closesAliases {
 		p.Printf("%s a group that may lose writes refuses commands on aliases until this command has repaired them, for which every group must serve. "+
 			"If two sessions then carry one alias, it takes that from one of them and says so, or asks you which.\n", p.Alarm("Aliases:"))
@@ -117,6 +124,10 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 				p.Alarm("Unread events:"), admin.Count(g.Log.Events, "expiry event"))
 		}
 	}
+	if g.IsHalfRestored() {
+		p.Printf("  %s its disks are from the middle of a restore, so it stays closed until that has been run again, and takes no copy. "+
+			"To give it one, move those disks away, start its voters on empty ones, and plan again.\n", p.Alarm("Half restored:"))
+	}
 	if g.AwaitsParcel() {
 		p.Printf("  %s it gets the hash slots of a move that its log lacks as their source's log has them, without any later write.\n", p.Alarm("Moved again:"))
 	}
@@ -131,8 +142,8 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 		p.Printf("  That also brings back the sessions, fenced owners and consumers that have been removed since. See OWNER.FENCES afterwards.\n")
 	}
 	if g.AwaitsBuild {
-		p.Printf("  %s there is a copy for this group, which an earlier release cannot bring. Start the voters of the latched groups, "+
-			"and of the witnesses, on this release, and plan again. The upgrade need not be finished.\n", p.Alarm("Upgrade first:"))
+		p.Printf("  %s there is a copy for this group, which an earlier release cannot take. Start its voters "+
+			"on this release, and plan again. The upgrade need not be finished.\n", p.Alarm("Upgrade first:"))
 	}
 	for _, gone := range g.Deleted {
 		p.Printf("  %s hash slots %d-%d, with %s from before they last moved.\n",

@@ -44,6 +44,24 @@ func (p *Plan) audit() {
 	}
 }
 
+// Unneeded returns the saved logs of which the plan says nothing else: it takes nothing from them, and has found nothing that only they have.
+func (p *Plan) Unneeded() (idle []*Copy) {
+	named := slices.Clone(p.Unused)
+	for _, g := range p.Feasible() {
+		named = append(named, g.GivenUp...)
+		for _, s := range g.Salvaged {
+			named = append(named, Unkept(s))
+		}
+	}
+	for _, c := range p.Saved {
+		isNamed := slices.ContainsFunc(named, func(u Unkept) bool { return u.From.Saved == c.Saved && u.From.Group == c.Group })
+		if !isNamed && len(p.Forks()) == 0 { // until the operator has chosen, nothing is settled
+			idle = append(idle, &c)
+		}
+	}
+	return idle
+}
+
 // auditOwnFiles is for a group that goes on with its whole log, which the plan has not read.
 func (p *Plan) auditOwnFiles(g *GroupPlan) {
 	for _, c := range p.Saved {

@@ -152,6 +152,9 @@ func (f *Finding) last() storage.EntryID { return f.Survey.Slots[f.Survey.Winner
 // hasEntries reports whether the winning log has been read, and is not that of empty disks.
 func (f *Finding) hasEntries() bool { return f.Log != nil && f.last().Index > 0 }
 
+// IsHalfRestored reports whether the winning log has been read, and is from the middle of a restore. It is no copy, and can take none.
+func (f *Finding) IsHalfRestored() bool { return f.Log != nil && f.Log.Restoring }
+
 // hasRead reports whether a group's winning log has been read.
 func (e Evidence) hasRead(group int) bool {
 	f := e.findingOf(group)

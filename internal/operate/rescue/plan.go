@@ -22,20 +22,13 @@ type Evidence struct {
 	Census *owners.Census
 	// Fleet are all the data groups. They matter only to one that has lost a record, which goes by their clocks.
 	Fleet []*admin.Group
-	// Witnesses must verify each order, and Saved are the copies in the files that the operator has given.
+	// Witnesses may show the fleet's feature level, and Saved are the copies in the files that the operator has given.
 	Witnesses []*admin.Group
 	Saved     []Copy
 	// Chosen names the copies that the operator prefers to all others. See forks.go.
 	Chosen []string
 	// Unrivalled is the operator's word that no group has begun an era without the processes that have answered.
 	Unrivalled bool
-}
-
-// canVerify reports whether every process of some groups, and of the witnesses, knows the orders of a feature level.
-func (e Evidence) canVerify(level int, groups ...*admin.Group) bool {
-	return !slices.ContainsFunc(slices.Concat(groups, e.Witnesses), func(g *admin.Group) bool {
-		return slices.ContainsFunc(g.Running(), func(p admin.Process) bool { return p.Status.FeatureLevel < level })
-	})
 }
 
 func (e Evidence) foundingLevel(op Operator, g *admin.Group) int {
@@ -95,7 +88,7 @@ type GroupPlan struct {
 	GivenUp []Unkept
 	// Forks are the copies between which the operator has yet to choose. While it has any, the rest means nothing.
 	Forks []*Fork
-	// AwaitsBuild means that it could take some copy, but for a process of an earlier release.
+	// AwaitsBuild means that it could take some copy, but for a process that lacks that copy's feature level.
 	AwaitsBuild bool
 	// Redo comes before its [Recovery]. It and sendsAgain are for a move that is made again. See redo.go.
 	Redo

@@ -220,7 +220,7 @@ func (r *Restore) order(now time.Time, g *admin.Group, c *owners.Census) Deliver
 	if set := p.operator.formerRecords(c, g.Number); set != nil {
 		order.Records = &orders.RecordTerms{Take: set.List()}
 	}
-	order.InPlace = p.IsOfThisFormation() && p.canVerify(session.ConsumersLevel, g)
+	order.InPlace = p.IsOfThisFormation()
 	order.DatedIDs = FleetDatesIDs(p.Fleet, p.backup.DatedIDs)
 	order.Confirmed, order.Level = p.eraOf(g.Number), max(p.foundingLevel(p.operator, g), p.backup.Level)
 	return Delivery{g.Slots[coordinator].Addr, order}

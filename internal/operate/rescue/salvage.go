@@ -96,7 +96,7 @@ func (p *Plan) listCopies() (all []*Copy) {
 		add(saved)
 	}
 	for _, f := range slices.Concat(p.Found, p.Others) {
-		if f.hasEntries() {
+		if f.hasEntries() && !f.IsHalfRestored() {
 			o := f.Log.Ownership(c.FirstGroups)
 			descent := keyspace.Descent{Log: f.Survey.Lineage, Arrivals: f.Arrivals}
 			add(Copy{
@@ -235,7 +235,7 @@ func (p *Plan) salvage(g *GroupPlan, founded []*GroupPlan) {
 			return false
 		}
 		isGone := c.Saved == "" && !isOwn(c) && slices.Contains(founded, p.partOf(c.Group))
-		return isGone || !p.canSalvage(g, c)
+		return isGone || !g.canTake(c)
 	})
 	for _, s := range choose(usable, g.lacks()) {
 		if isOwn(s.From) && p.mayRedo(&g.Finding) { // the founding needs nothing brought
@@ -246,18 +246,32 @@ func (p *Plan) salvage(g *GroupPlan, founded []*GroupPlan) {
 		g.Losses = g.Without(s.HashSlots)
 	}
 	g.AwaitsBuild = slices.ContainsFunc(choose(p.known, g.lacks()), func(s Salvage) bool {
-		return !slices.Contains(usable, s.From) && !p.canSalvage(g, s.From)
+		return !slices.Contains(usable, s.From) && !g.canTake(s.From)
 	})
 	g.Forgone = p.mayHaveLater(g, lacking, usable)
 }
 
-// canSalvage reports whether all who must give a copy, take it or verify the order have a build that can.
-func (p *Plan) canSalvage(g *GroupPlan, c *Copy) bool {
-	groups := []*admin.Group{g.Group}
-	if c.Saved == "" && c.Group < len(p.Fleet) {
-		groups = append(groups, p.Fleet[c.Group])
+// canTake reports whether all of a group's processes have the feature level of a copy.
+func (g *GroupPlan) canTake(c *Copy) bool {
+	return admin.CheckUpgraded([]*admin.Group{g.Group}, c.Level) == nil
+}
+
+// salvagedLevel returns the highest feature level of the copies that a group takes.
+func (g *GroupPlan) salvagedLevel() (level int) {
+	for _, s := range g.Salvaged {
+		level = max(level, s.From.Level)
 	}
-	return p.canVerify(session.SalvageLevel, groups...) && admin.CheckUpgraded(groups[:1], c.Level) == nil
+	return level
+}
+
+// RaisesLevelTo returns the feature level that the plan's copies need, if the fleet has yet to use it, or else zero.
+func (p *Plan) RaisesLevelTo() (level int) {
+	for _, g := range p.Feasible() {
+		if needed := g.salvagedLevel(); needed > p.foundingLevel(p.operator, g.Group) {
+			level = max(level, needed)
+		}
+	}
+	return level
 }
 
 // mayHaveLater returns the groups whose unread disks may have a later copy of some hash slots than any that a group can use.

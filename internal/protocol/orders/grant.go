@@ -25,7 +25,7 @@ type Grant struct {
 	Carried []keyspace.Range `json:"carried,omitempty"`
 	// TargetsDeeds, if any, go with the moves of Signatures.
 	TargetsDeeds []*keyspace.Deed `json:"targets_deeds,omitempty"`
-	// Salvage fills hash slots that the log lacks. It needs [session.SalvageLevel].
+	// Salvage fills hash slots that the log lacks.
 	Salvage *Salvage `json:"salvage,omitempty"`
 }
 

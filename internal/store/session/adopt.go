@@ -172,6 +172,7 @@ func (ms *moves) keep(k *keyspace.Keep) keyspace.Stage {
 func (s *Store) Holding(group int) *keyspace.Holding {
 	ms := &s.moves
 	h := &keyspace.Holding{Group: group, Deed: ms.deed, Sessions: map[int]int{}, Bytes: map[int]int64{}, Events: s.feed.events.len}
+	h.Restoring = s.restoration.Closed
 	if ms.ownership != nil {
 		h.Moved, h.Moves = ms.ownership.Map.Moved(), slices.Clone(ms.ownership.Frozen)
 	}

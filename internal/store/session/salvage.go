@@ -9,9 +9,6 @@ import (
 // After a rollback across a move, one group's log has sessions of hash slots that another group now owns. A salvage takes them
 // out as a backup's items, and the owner's founding loads them. It changes no owner, and stops no group that serves.
 
-// SalvageLevel is the feature level of the builds that can do either, or verify an order for it. It leaves nothing new in a log.
-const SalvageLevel = SeventhLevel
-
 // Claims returns the hash slots of which a group's store has a copy, served or frozen, each at the epoch of that copy.
 // A store that no move has touched does not know how many groups its fleet began with, so it names them all.
 func (s *Store) Claims(group int) []keyspace.Range {
