@@ -6,10 +6,12 @@ import (
 	"bufio"
 	"cmp"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -21,6 +23,7 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -132,7 +135,9 @@ func TestAShrinkEndsThoughItsEmptiedGroupHasLatched(t *testing.T) {
 }
 
 // stopARepair returns a fleet in which every group serves, and a repair of aliases has stopped.
-func stopARepair(t *testing.T) *rig.Fleet {
+func stopARepair(t *testing.T) *rig.Fleet { return stopARepairOfMovingFleet(t).Fleet }
+
+func stopARepairOfMovingFleet(t *testing.T) *movingFleet {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	rig.Kill(f.voters[1]...)
 	f.latch(0, 5)
@@ -140,7 +145,23 @@ func stopARepair(t *testing.T) *rig.Fleet {
 	f.Await("group 0 is recovered", func() error { return f.Recover(0) })
 	rig.RestartAll(f.voters[1])
 	f.AwaitReady(f.voters[1]...)
-	return f.Fleet
+	return f
+}
+
+// A repair logs in once it has looked at the fleet. Just then another folder adds a group, and gives it some closed hash slots.
+func TestARepairOfAliasesTakesInAGroupThatGetsHashSlotsMeanwhile(t *testing.T) {
+	f := stopARepairOfMovingFleet(t)
+	f.Enlarge(3)
+	other := f.copyFolder()
+	grow := sync.OnceFunc(func() { f.MustRun("resize", "--groups", "3", "--dir", other) })
+	job := recovery.RepairJob{Config: f.Config, Timeout: f.Patience, Out: io.Discard}
+	job.Login = func(_ *fleet.Config, o *client.Options) error {
+		grow()
+		o.Addrs = f.Config.Voters[1]
+		return nil
+	}
+	f.Await("a repair ends", func() error { return job.Run(t.Context(), func() {}) })
+	f.MustRun("status", "--wait", f.Patience.String(), "--only", "aliases")
 }
 
 func TestTheOperatorsPodResumesARepairOfAliases(t *testing.T) {

@@ -295,6 +295,18 @@ func (a *AliasRepair) RevokeTokens(ctx context.Context, suspect []keyspace.Range
 	})
 }
 
+var errMoved = errors.New("hash slots have moved during the repair")
+
+// checkNoNewMove returns errMoved if a move has been ordered since the repair began. Only its own folder's lock keeps those out.
+// The target may be a group that the repair does not know, and the parcel may have left before its source had revoked the old tokens.
+func (a *AliasRepair) checkNoNewMove(ctx context.Context) error {
+	now, err := BeginAliasRepair(ctx, a.client)
+	if err == nil && !slices.Equal(now.Map.Ranges(), a.Map.Ranges()) {
+		return errMoved
+	}
+	return err
+}
+
 // Reopen tells every group that the recoveries which were known at the start are repaired, and the closed groups last.
 // It leaves out those that close the group of a contested key or alias, which must go on refusing.
 func (a *AliasRepair) Reopen(ctx context.Context, contested ...string) error {

@@ -52,7 +52,10 @@ func (j RepairJob) Run(ctx context.Context, letRecoversIn func()) error {
 	defer stop(nil)
 	var progressed atomic.Bool
 	go func() { stop(j.awaitStall(ctx, &progressed)) }()
-	err = j.repairUnderLock(ctx, func() { progressed.Store(true) })
+	progress := func() { progressed.Store(true) }
+	for err = j.repairUnderLock(ctx, progress); errors.Is(err, errMoved); err = j.repairUnderLock(ctx, progress) {
+		fmt.Fprintln(j.Out, "Another folder's command has moved hash slots meanwhile, so the repair begins again.")
+	}
 	switch {
 	case err == nil, errors.Is(err, errContested): // which only an operator can settle
 		return errors.Join(err, j.Config.ForgetRepairOwed())
@@ -142,6 +145,9 @@ func (j RepairJob) repairUnderLock(ctx context.Context, progress func()) (failur
 		return err
 	}
 	progress()
+	if err := now.checkNoNewMove(ctx); err != nil {
+		return err
+	}
 	var contested []string
 	for _, u := range undecided {
 		contested = append(contested, u.Alias, u.Holder, u.Other)
