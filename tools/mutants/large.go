@@ -8,6 +8,9 @@ var largeMutants = []mutant{
 	{"large: a successor's link taken for the owner's", "store/storage.TestAFileWhoseOnlyNameIsAnothersIsNotReused", []edit{
 		{"store/storage/os.go", "err == nil && os.SameFile(", "err != nil || os.SameFile("},
 	}},
+	{"large: a log kept however long it has grown", "TestKillsLateInCheckpointsFillNoDisk", []edit{
+		{"tuning/flow/checkpoints.go", "return files <= ", "return true || files <= "},
+	}},
 	{"large: the salts taken for a segment", "store/storage.TestReclaimingAfterACrashLeavesAKeptLogWhole", []edit{
 		{"store/storage/logscan.go", "name.kind() != segmentKind", "name.kind() == replySegmentKind"},
 	}},

@@ -254,6 +254,40 @@ func filled(w *World) (five []*Process, size int64, rewrite func(sessions int)) 
 	return []*Process{a, b, c, d, e}, sessions * each, rewrite
 }
 
+// All five are killed whenever some have nearly written a snapshot, while clients write as fast as they are let.
+func TestKillsLateInCheckpointsFillNoDisk(t *testing.T) {
+	scenario(t, func(w *World) {
+		const chunkTime = 500 * ms
+		w.Be(LoneWitness)
+		five, size, rewrite := filled(w)
+		for range 12 {
+			isLate := false
+			for _, p := range five {
+				p.drive.before = func(op memfs.Op, path string) {
+					isCheckpoint := strings.HasSuffix(path, ".snapshot.new") && !strings.HasSuffix(path, "-00000000.snapshot.new")
+					if isCheckpoint && op == memfs.Flush {
+						w.sleep(chunkTime)
+					} else if isCheckpoint && op == memfs.Sync {
+						isLate = true
+						w.sleep(time.Minute)
+					}
+				}
+			}
+			for i := 0; !isLate; i++ {
+				if leader := w.Leader(); leader != nil {
+					w.Send(leader, &session.Op{Kind: session.Set, Key: []byte{'b', byte(i % 128)}, Value: w.noise(16 << 10)}, timeout, func(Reply) {})
+				}
+				w.Run(20 * ms)
+			}
+			for _, p := range five {
+				w.Require("the log has stopped growing", p.Dir.Usage() < 4*size)
+			}
+			restartAll(five)
+		}
+		rewrite(1)
+	})
+}
+
 func TestALargeVoterNeedsThreeTimesItsDataOnDisk(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Be(LoneWitness)

@@ -35,8 +35,9 @@ type Checkpoints struct {
 	// savedWork is the store's work at that snapshot. keptWork and keptChanges are those of a log from before a restart.
 	savedWork, keptWork int64
 	keptChanges         int
-	// room is that of the last Load.
-	room, roomWhenTaken int64
+	// room and state are those of the last Load. The disk goes on holding the state as it was, whatever is deleted meanwhile.
+	room, roomWhenTaken   int64
+	state, stateWhenTaken int64
 }
 
 // NewCheckpoints spaces the turns of a group's slots evenly, and puts those of other groups between them.
@@ -57,7 +58,14 @@ type Load struct {
 
 // Taken records a snapshot for the disk, given the store's ReplayWork.
 func (c *Checkpoints) Taken(work int64) {
-	*c = Checkpoints{limits: c.limits, untilTurn: c.untilTurn, savedWork: work, roomWhenTaken: c.room}
+	*c = Checkpoints{limits: c.limits, untilTurn: c.untilTurn, savedWork: work, roomWhenTaken: c.room, stateWhenTaken: c.state}
+}
+
+// MayKeep reports whether a start may go on with an earlier snapshot and log, whose files take so much room. Each start that does
+// can add the least room of [Checkpoints.Overruns] to them, so kills in checkpoints would fill the disk. A start that
+// keeps nothing logs nothing until its own snapshot is written, so no number of kills can add to that.
+func (c *Checkpoints) MayKeep(files, state int64) bool {
+	return files <= 2*state-state*3/10+c.limits.Checkpoint+3*c.limits.Overrun
 }
 
 // Kept records that an earlier log, which has some configuration entries, stands for the last snapshot.
@@ -84,7 +92,7 @@ func (c *Checkpoints) growth(l Load, work int64, changes int) int64 {
 // Review reports whether a snapshot is due. If so, the caller takes one.
 func (c *Checkpoints) Review(l Load) (due bool) {
 	interval, grown := c.interval(l), c.growth(l, l.Work-c.savedWork, c.changes)
-	c.room = l.Room
+	c.room, c.state = l.Room, l.State
 	if grown > c.counted {
 		c.untilTurn, c.counted = c.untilTurn-float64(grown-c.counted)/float64(interval), grown
 	}
@@ -104,6 +112,7 @@ func (c *Checkpoints) Review(l Load) (due bool) {
 // The log may take as much room as the state, beyond a constant, and so the disk three times that. What is left of that room is given
 // out as the checkpoint's progress goes from 0 to 1, so that writes which outrun it slow down from the start, and never stop for long.
 func (c *Checkpoints) Overruns(grown, state int64, progress float64) bool {
+	state = max(state, c.stateWhenTaken)
 	room := c.limits.Overrun + min(max(c.limits.Checkpoint+state-c.roomWhenTaken, state*3/10), state/2)
 	if progress < 1 {
 		atOnce, forDeleting := c.limits.Overrun/2, c.limits.Overrun/4

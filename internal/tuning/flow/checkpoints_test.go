@@ -3,8 +3,6 @@ package flow
 import (
 	"slices"
 	"testing"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 // Eight groups start together, load a state of 1.5 GB, and then take the same writes.
@@ -79,13 +77,16 @@ func TestALogThatCostsMoreThanItsLengthGetsACheckpoint(t *testing.T) {
 }
 
 // Each process keeps the log of the last, and is killed late in its first checkpoint.
-func TestOpenBugEachKillLateInACheckpointAddsToTheLog(t *testing.T) {
+func TestKillsLateInCheckpointsLeaveRoomForASecondSnapshot(t *testing.T) {
 	const state, progress, step = 1600 << 20, 0.85, 1 << 20
 	const disk = 1<<30 + 3*state
 	limits := DefaultLimits()
 	l := Load{State: state, Room: state, Settled: true}
 	for range 12 {
 		c := NewCheckpoints(&limits, 0, 0, 5)
+		if !c.MayKeep(l.Room+state, state) {
+			continue // it is killed in its first snapshot, and has logged nothing
+		}
 		if !c.Review(l) {
 			t.Fatalf("no checkpoint is due with a log of %d MiB", l.Room>>20)
 		}
@@ -94,5 +95,29 @@ func TestOpenBugEachKillLateInACheckpointAddsToTheLog(t *testing.T) {
 			l.Room += step
 		}
 	}
-	openbug.Shows(t, l.Room+2*state > disk, "a log of %d MiB leaves no room for a second snapshot", l.Room>>20)
+	if l.Room+2*state > disk {
+		t.Errorf("a log of %d MiB leaves no room for a second snapshot", l.Room>>20)
+	}
+}
+
+func TestAMassDeleteTakesBackNoRoomThatACheckpointHasGiven(t *testing.T) {
+	const state, grown = 1600 << 20, 300 << 20
+	limits := DefaultLimits()
+	c := NewCheckpoints(&limits, 0, 0, 5)
+	c.Review(Load{State: state, Room: state / 2, Settled: true})
+	c.Taken(0)
+	if before, after := c.Overruns(grown, state, 0.5), c.Overruns(grown, 0, 0.5); before || after {
+		t.Errorf("writes are held before the delete: %v, and after it: %v", before, after)
+	}
+}
+
+func TestAnOrdinaryRestartKeepsItsLog(t *testing.T) {
+	limits := DefaultLimits()
+	for _, state := range []int64{5 << 20, 200 << 20, 1600 << 20, 16 << 30} {
+		c := NewCheckpoints(&limits, 0, 0, 5)
+		interval := c.interval(Load{State: state})
+		if longest := interval + interval/leeway + limits.Overrun; !c.MayKeep(state+longest, state) {
+			t.Errorf("a log of %d MiB is not kept beside a state of %d MiB", longest>>20, state>>20)
+		}
+	}
 }
