@@ -133,7 +133,12 @@ func RaiseHorizonOp(lost ...writeid.Span) *Op {
 	return op
 }
 
+// raiseHorizon is a step of a restore, and so does nothing once that has opened the store: another command has finished
+// it, and has raised the horizon as far as was needed. The births of a command that was held up would refuse new IDs.
 func (s *Store) raiseHorizon(op *Op, _ *Result) Status {
+	if s.level >= EighthLevel && s.restoration.ID != "" && !s.restoration.Closed {
+		return OK
+	}
 	for d := newDecoder(op.Value); d.More(); {
 		if lost := d.span(); !d.Failed() {
 			s.RaiseHorizon(lost)

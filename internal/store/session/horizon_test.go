@@ -168,3 +168,18 @@ func greatestBirth(s *Store) (last writeid.Birth) {
 	}
 	return last
 }
+
+func TestAHeldUpRestoreRaisesNoHorizonOnceTheStoreIsOpen(t *testing.T) {
+	for level, obeysLate := range map[int]bool{SeventhLevel: true, EighthLevel: false} {
+		s := New().Emptied("restore")
+		s.BeginDatingIDs()
+		s.RaiseLevel(level)
+		s.raiseHorizon(RaiseHorizonOp(writeid.UpTo(1000)), nil)
+		s.restore(LoadOp("restore", 1, nil), new(Result))
+		s.restore(OpenOp("restore", 0, 0), new(Result))
+		s.raiseHorizon(RaiseHorizonOp(writeid.UpTo(2000)), nil)
+		if !s.HasForgottenLater(1000) || s.HasForgottenLater(2000) != obeysLate {
+			t.Errorf("at level %d the horizon is %v", level, s.horizon.behind)
+		}
+	}
+}
