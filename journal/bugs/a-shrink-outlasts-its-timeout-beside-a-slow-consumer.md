@@ -1,11 +1,13 @@
 # A shrink outlasts its timeout beside a slow consumer
 
-**Found by** an independent tester (a model). This bug is open, and loses nothing.
+**Found by** an independent tester (a model).
 
 **How it shows.** A consumer polls every 30 s, and 25 sessions expire each second. The shrink gives up after its default two minutes.
 
 **Cause.** The leader's pause of expiries doubles once for each poll, from 5 s. The first that outlasts a period ends after 150 s.
 
-**A fix to try.** Hold expiry until the next acknowledgement, or for as long as the consumer counts as active.
+**Fix.** The first pause is 80 s, which outlasts the minute for which a consumer counts as active. So the move begins at the second poll. A pause still ends ten seconds after the command's last order.
 
-**Test.** None shows it yet. `TestAGroupGivesAwayItsLastHashSlotsBesideAConsumerThatPollsRarely` has a shorter period.
+**Cost.** If a consumer dies just after it has caught up, the group's sessions expire up to 80 s late while the shrink waits, where it was 5 s.
+
+**Test.** `TestAGroupGivesAwayItsLastHashSlotsInTimeBesideAConsumerThatIsBarelyActive`.

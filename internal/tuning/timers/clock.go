@@ -60,9 +60,9 @@ func (c *Clock) BacklogOfScan() Timer   { return c.after(min(c.Disk.Scan, c.Timi
 func (c *Clock) ScanDelaysVoting() bool { return c.Disk.Scan > c.Timing.Election }
 
 // WaitForConsumers is how long a leader stops expiry so that they can catch up, after so many earlier waits.
-// Each is twice the last, or a consumer that polls less often than that would never read during one.
+// The first outlasts the minute for which a consumer counts as active. Each is twice the last, for one that polls even less often.
 func (c *Clock) WaitForConsumers(earlier int) Timer {
-	return c.after(c.Timing.LogTime / 2 << min(earlier, 6))
+	return c.after(8 * c.Timing.LogTime << min(earlier, 2))
 }
 
 // WaitForNextOrder is how long a command that repeats its order may be silent before it counts as gone.
