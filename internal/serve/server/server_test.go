@@ -216,3 +216,22 @@ func TestAStalledVoterIsAliveButNotReadyAndSaysSo(t *testing.T) {
 		t.Errorf("/livez got %d and /readyz got %d", live.code, ready.code)
 	}
 }
+
+// Nobody asks for its status between the loss of its leader and the stall. /readyz takes no view.
+func TestAVoterThatStallsAfterItHasLostItsLeaderDoesNotSayThatItServes(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	g.form()
+	g.await("it to serve", func() bool { return g.status(0).State == "serving" })
+	for _, stop := range g.stops[1:] {
+		stop()
+	}
+	g.await("it to give up on the others", func() bool { return strings.Contains(g.logs.String(), `more of its slots" group=0 slot=0`) })
+	g.get(0, "/readyz") // so the turn that logged that has ended
+	g.logs.Lock()       // the loop will stop at its next log line, as it might at a disk
+	defer g.logs.Unlock()
+	go g.stops[0]()
+	g.await("the stall to begin", func() bool { return strings.Contains(g.get(0, "/readyz").body, "no answer") })
+	if s := g.status(0); s.State == "serving" {
+		t.Errorf("it says that it serves: %s", s.Reason)
+	}
+}

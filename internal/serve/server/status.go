@@ -74,6 +74,18 @@ func (s *server) look() *view {
 	return v
 }
 
+// A footing is whether a voter has a leader, and whether it is that leader.
+type footing struct{ isLed, leads bool }
+
+// keepViewCurrent takes a view whenever the footing has changed. A stalled voter answers from its
+// last view, and would otherwise claim to serve because it did so when somebody last asked, however long ago.
+func (s *server) keepViewCurrent() {
+	if now := (footing{s.hasLeader(), s.voter.Leads()}); now != s.footing {
+		s.footing = now
+		s.lastView.Store(s.look())
+	}
+}
+
 // view returns a fresh view if the loop can give one promptly, or else the last.
 func (s *server) view(ctx context.Context) *view {
 	credentials := s.credentials.Summary() // it reads files, so not on the loop
