@@ -23,7 +23,7 @@ var checks = []struct {
 	name, claim, failure string
 	run                  func(*inspection) (Result, []admin.Problem)
 }{
-	{votersCheck, "every group has five serving voters", "not every voter was serving", (*inspection).voters},
+	{votersCheck, "every group and witness has all its voters serving", "not every voter was serving", (*inspection).voters},
 	{"hash-slots", "every hash slot has exactly one serving owner",
 		"not every hash slot has exactly one serving owner", (*inspection).hashSlots},
 	{"moves", "the witnesses' records give no hash slot to two groups", "a group has been rolled back past a move",
@@ -103,7 +103,7 @@ type inspection struct {
 func runChecks(c *admin.Client, r *Report, census *owners.Census) {
 	in := &inspection{Client: c, Report: r, census: census, relations: bundles.RelationsOf(c, r.everyGroup())}
 	for _, check := range checks {
-		if len(r.Groups) == 0 && check.name != witnessesCheck {
+		if len(r.Groups) == 0 && check.name != witnessesCheck && check.name != votersCheck {
 			continue
 		}
 		result, problems := check.run(in)
@@ -121,8 +121,9 @@ func runChecks(c *admin.Client, r *Report, census *owners.Census) {
 	in.adviseOnlyPullIfBehind()
 }
 
+// voters counts the witnesses' too, since an operator goes by it to stop a host.
 func (in *inspection) voters() (Result, []admin.Problem) {
-	if slices.ContainsFunc(in.Groups, func(g *admin.Group) bool { return g.Health != admin.Healthy }) {
+	if slices.ContainsFunc(in.everyGroup(), func(g *admin.Group) bool { return g.Health != admin.Healthy }) {
 		return Failed, in.closedPorts()
 	}
 	return failedBy(in.closedPorts())

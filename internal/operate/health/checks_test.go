@@ -109,3 +109,12 @@ func TestALostZoneIsOneProblemAndADeadGroupComesBeforeIt(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestTheCheckOfVotersCountsTheWitnesses(t *testing.T) {
+	for health, want := range map[admin.Health]Result{admin.Healthy: Passed, admin.Degraded: Failed} {
+		in := inspection{Report: &Report{Groups: []*admin.Group{{Health: admin.Healthy}}, Witnesses: []*admin.Group{{Health: health}}}}
+		if got, _ := in.voters(); got != want {
+			t.Errorf("beside a %s witness the check has %s", health, got)
+		}
+	}
+}
