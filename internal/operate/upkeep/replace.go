@@ -56,6 +56,11 @@ func Replace(ctx context.Context, c *admin.Client, v fleet.Voter, addr string) (
 		case s.State == voter.RecoveryRequired:
 			return Seating{}, fmt.Errorf("%s has no majority to seat anyone: see `%s`", witness.GroupName(v.Group), c.RecoverCommand(v.Group))
 		case s.Role == voter.NoRole && time.Since(ordered) > reorderEvery:
+			if ordered.IsZero() {
+				if err := checkRoomForCopy(c.Look(ctx, v.Group)[0], addr, s.Usage); err != nil {
+					return Seating{}, err
+				}
+			}
 			ordered = time.Now()
 			if err := c.Deliver(ctx, addr, orders.ReplaceOrder(c.Config.Name, v.Group, s.Self.Boot)); admin.Forbidden(err) {
 				return Seating{}, err
@@ -64,6 +69,15 @@ func Replace(ctx context.Context, c *admin.Client, v fleet.Voter, addr string) (
 		last = s.Reason
 	}
 	return Seating{}, fmt.Errorf("%s is not seated yet (%s); the order stands while it runs: see `%s`", addr, last, c.StatusCommand(v.Group))
+}
+
+// checkRoomForCopy returns an error unless a claimant's disk can take its group's sessions. Its old log is set aside, and frees no room.
+func checkRoomForCopy(g *admin.Group, addr string, disk adminapi.Usage) error {
+	if leader := g.Leader(); leader != nil && disk.DiskSize > 0 && disk.DiskFree < leader.Status.StoreBytes {
+		return fmt.Errorf("%s has %s of disk free, and a copy of %s takes up to %s. Free some room first: `muster discard` lists the logs that have been set aside there",
+			addr, admin.Size(disk.DiskFree), witness.GroupName(g.Number), admin.Size(leader.Status.StoreBytes))
+	}
+	return nil
 }
 
 // findClaimant checks the given claimant, or without one finds it.
