@@ -221,6 +221,7 @@ func TestAStalledVoterIsAliveButNotReadyAndSaysSo(t *testing.T) {
 func TestAVoterThatStallsAfterItHasLostItsLeaderDoesNotSayThatItServes(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	g.form()
+	time.Sleep(2 * namesGap) // saving the addresses takes a view, which would hide the bug
 	g.await("it to serve", func() bool { return g.status(0).State == "serving" })
 	for _, stop := range g.stops[1:] {
 		stop()
