@@ -21,6 +21,6 @@ var consumerMutants = []mutant{
 		{"protocol/voter/founding.go", " || f.order.InPlace", ""},
 	}},
 	{"consumers: every restore is in place", "TestARestoreOfAnotherFormationsBackupTellsEveryNewConsumer", []edit{
-		{"operate/rescue/restore.go", "p.IsOfThisFormation() && ", ""},
+		{"operate/rescue/restore.go", "InPlace = p.IsOfThisFormation()", "InPlace = true"},
 	}},
 }
