@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"example.com/muster/internal/protocol/orders"
 )
 
 // With two slots down no roll call is possible, so the election itself must succeed.
@@ -59,6 +61,22 @@ func TestSurveysLeaveAVoterThatReadsSlowlyTimeForAnElection(t *testing.T) {
 		serves := func() bool { leader := w.Leader(); return leader != nil && leader.Ready() }
 		for began := w.Now(); !serves(); w.Run(second) {
 			w.Require("a leader serves within twenty of its reads", w.Now()-began < 100*second)
+		}
+		w.mendDisks()
+	})
+}
+
+// This is seed 553001979 of TestRandomMovesInTwoSites, as it once ran.
+func TestPlansForAServingGroupDoNotKeepOutAVoterThatReadsSlowly(t *testing.T) {
+	scenario(t, func(w *World) {
+		const read = 17 * second
+		a, _, _, _, slow := serving(w)
+		w.Idle(100 * time.Hour)
+		slow.Dir.Slow(Slowness{Log: read, Sync: 300 * ms})
+		restart(&slow)
+		for began := w.Now(); !slow.Ready(); w.Run(5 * second) {
+			w.Require("it rejoins within eight of its reads", w.Now()-began < 8*read)
+			w.SurveySide(a, "", func(orders.Plan) {})
 		}
 		w.mendDisks()
 	})
