@@ -14,3 +14,5 @@ The operator's pod decides that, since the folder outside may be an old copy. A 
 **Cost.** None. Pods of release 7 still refuse such a pair.
 
 **Tests.** `TestAShrinkBesideAStandInLeavesFilesThatAVoterStartsOn` and `TestTheNextChangeStopsTheStandInsOfARetiredGroup`.
+
+**Two related cases were tried on a cluster, and showed no bug.** A restore between a shrink's steps left the emptied group with no hash slots, and the shrink then ended. A grow that began with one of two zones lost waited for its pods, and ended after `site return`.
