@@ -67,6 +67,5 @@ The slow run was not traced. `burst`, at half its rates, failed 22 to 45,863 cal
 - **Taking any fall in the rate for a longer delay.** Refusals lower the rate too, so a storm would raise its own budget.
 
 ## Left open
-- Emergency calls have no priority while a leader works off what it owes. They wait for as long as the spell has delayed their connection.
 - One user has at most 53 MiB in flight, and one Go connection 4,096 calls. That carries 106,000 a second only while answers take under about 100 ms.
 - None of this has been run on separate machines.

@@ -48,3 +48,41 @@ func TestASlowSpellExcusesNeitherAStormNorALastingLoss(t *testing.T) {
 		t.Error("three seconds at a fifth of its speed are no overload")
 	}
 }
+
+func TestEmergencyCallsPassTheBacklogOfASlowSpell(t *testing.T) {
+	s := newStorm(t, 3*ms)
+	crowd := s.crowd(capacity * 7 / 10)
+	emergency := s.add("default", 1, "UNORDERED", "PRIORITY emergency")
+	s.run(4 * time.Second)
+	s.slowSpell(4, time.Second)
+	s.run(time.Second)
+	s.run(500 * ms)
+	if got := all(crowd); emergency.longest > 50*ms || emergency.served < 450 || got.refused > 0 || got.longest < 100*ms {
+		t.Errorf("a second after the spell, emergency calls had %v, and the others %v", emergency, got)
+	}
+}
+
+func TestEmergencyCallsMakeASlowSpellRefuseNothing(t *testing.T) {
+	if repeatsHome() {
+		return
+	}
+	for _, spell := range []struct {
+		speed         int
+		round, length time.Duration
+	}{{0, 3 * ms, time.Second}, {4, 3 * ms, time.Second}, {capacity, 60 * ms, time.Second}, {capacity, 160 * ms, time.Second}, {capacity, 60 * ms, 8 * time.Second}} {
+		s := newStorm(t, 3*ms)
+		crowd := s.crowd(capacity * 7 / 10)
+		crowd = append(crowd, s.add("default", 1, "UNORDERED", "PRIORITY emergency"))
+		s.run(4 * time.Second)
+		s.round = spell.round
+		s.slowSpell(spell.speed, spell.length)
+		refused := all(crowd).refused
+		s.round = 3 * ms
+		s.run(4500 * ms)
+		refused += all(crowd).refused
+		s.run(100 * ms)
+		if got := all(crowd); refused > 0 || got.longest > 10*ms || s.service.load.isSteered() {
+			t.Errorf("%+v: it refused %d, and then had %v", spell, refused, got)
+		}
+	}
+}

@@ -3,7 +3,6 @@ package frontend
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/voter"
@@ -24,15 +23,4 @@ func TestOpenBugALeaderThatNoOtherGroupAnswersCannotTellACutFromAnOutage(t *test
 	w.arrive(frame("GET", "k"))
 	b.finish(0, &voter.Refusal{Kind: voter.Down})
 	openbug.Shows(t, !strings.Contains(string(w.out), "MOVED"), "phpredis is not redirected, though there may be a successor")
-}
-
-func TestOpenBugEmergencyCallsHaveNoPriorityWhileALeaderCatchesUp(t *testing.T) {
-	s := newStorm(t, 3*ms)
-	s.crowd(capacity * 7 / 10)
-	emergency := s.add("default", 1, "UNORDERED", "PRIORITY emergency")
-	s.run(4 * time.Second)
-	s.slowSpell(4, time.Second)
-	s.run(time.Second)
-	s.run(500 * ms)
-	openbug.Shows(t, !s.service.Stats().Overloaded && emergency.longest > 100*ms, "a second after the spell, emergency calls had %v", emergency)
 }

@@ -130,6 +130,7 @@ func (s *Service) report(now time.Duration) {
 	s.load.interval = interval{}
 	home.mailbox.putErrand(func() {
 		i := &home.load.interval
+		i.emergency = i.emergency || seen.emergency
 		i.read, i.lacked, i.lightLacked = i.read+seen.read, i.lacked || seen.lacked, i.lightLacked || seen.lightLacked
 		for word, n := range errors {
 			home.codec.Errors[word] += n

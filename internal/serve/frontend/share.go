@@ -83,7 +83,7 @@ func (s *Service) refundTime() {
 func (c *Conn) weightSlack() int {
 	l := &c.service.load
 	switch {
-	case !l.overloaded:
+	case !l.isSteered():
 		return c.slack(inFlight, l.budget)
 	case c.terms.current == priority.Emergency, c.isModest():
 		return c.slack(inFlight, l.recent/8*eighths[priority.Emergency])

@@ -36,6 +36,9 @@ func (c *Conn) admit(cmd *command, weight int) outcome {
 		return c.shed(lateRefusal)
 	}
 	c.terms.current = c.priorityOf(cmd)
+	if c.terms.current == priority.Emergency {
+		s.load.interval.emergency = true
+	}
 	if c.fits(weight) {
 		return forwarded
 	}
