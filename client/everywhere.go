@@ -18,7 +18,13 @@ func (c *Client) everywhere(ctx context.Context, atOnce int, do func(ctx context
 	t := tour{
 		atOnce:  c.atOnce(atOnce),
 		anchors: func() []anchor { return *c.fleet.anchors.Load() },
-		visit:   func(a anchor) error { return do(ctx, a) },
+		visit: func(a anchor) error {
+			err := do(ctx, a)
+			if tell, wanted := ctx.Value(afterEachGroupKey{}).(func([]int)); wanted && err == nil {
+				tell(c.knownGroup(a.group).hashSlotsOf(a))
+			}
+			return err
+		},
 		isLate: func(a anchor) bool {
 			g := c.knownGroup(a.group)
 			return g != nil && g.share.stalled.Load()
@@ -26,6 +32,24 @@ func (c *Client) everywhere(ctx context.Context, atOnce int, do func(ctx context
 		reload: func(stale anchor) error { return c.reloadAfter(ctx, stale, &wait) },
 	}
 	return t.run()
+}
+
+type afterEachGroupKey struct{}
+
+// AfterEachGroup returns a context for one fence or subscription, or the lifting of one, which then tells of
+// the hash slots in which it has succeeded. Several calls of tell may run at once, and must not change the slice.
+func (r Raw) AfterEachGroup(ctx context.Context, tell func(hashSlots []int)) context.Context {
+	return context.WithValue(ctx, afterEachGroupKey{}, tell)
+}
+
+// hashSlotsOf returns none if the anchor has been replaced. Its successor is then visited too.
+func (g *group) hashSlotsOf(a anchor) []int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if *g.anchor.Load() != a.key {
+		return nil
+	}
+	return g.audit.hashSlots
 }
 
 // inAllGroups is everywhere for a method that returns its error. A loss that is known already

@@ -267,6 +267,7 @@ func (f family) subscribe(c *conn, args [][]byte) func(context.Context) ([]byte,
 		return nil
 	}
 	return func(ctx context.Context) ([]byte, error) {
+		ctx = c.reportingProgress(ctx)
 		if f.expiries {
 			return ok, c.server.cfg.Client.Subscribe(ctx, f.named(c, args[1]).name)
 		}
@@ -276,7 +277,7 @@ func (f family) subscribe(c *conn, args [][]byte) func(context.Context) ([]byte,
 
 func (f family) unsubscribe(c *conn, args [][]byte) func(context.Context) ([]byte, error) {
 	return func(ctx context.Context) ([]byte, error) {
-		name := f.named(c, args[1])
+		ctx, name := c.reportingProgress(ctx), f.named(c, args[1])
 		defer c.server.consumers.end(name)
 		if f.expiries {
 			return ok, c.server.cfg.Client.Unsubscribe(ctx, name.name)

@@ -42,6 +42,8 @@ type departure struct {
 	survey     survey
 	// paced is set while it performs a take-over that steps aside, whether or not it has departed. See paced.go.
 	paced atomic.Pointer[atomic.Bool]
+	// tour is set while its reader handles a write that goes everywhere. See tours.go.
+	tour atomic.Pointer[tour]
 }
 
 func (c *conn) hasDeparted() bool { return c.departure.ticket.Load() != 0 }
@@ -131,10 +133,14 @@ func (q *departures) obstacle(p precedence) (*conn, <-chan struct{}) {
 	}
 	p.onlyOnKeys = p.onlyOnKeys || q.stepAside(p)
 	for _, c := range slices.Backward(q.present()) {
-		switch d := &c.departure; {
-		case d.ticket.Load() > p.upTo:
-		case !isClosed(d.survey.made):
+		d, p := &c.departure, p
+		if d.ticket.Load() > p.upTo {
+			continue
+		} else if !isClosed(d.survey.made) {
 			return c, d.survey.made
+		}
+		p.onlyOnKeys = p.onlyOnKeys || q.hasToured(c, p.hashSlots)
+		switch {
 		case !d.survey.all.meets(p):
 		case d.survey.unstarted.meets(p) && !isClosed(d.allStarted):
 			return c, d.allStarted
@@ -173,12 +179,13 @@ func (c *conn) awaitDeparted(ctx context.Context, p precedence, writes bool) err
 		last = c.owed
 	}
 	for q := &c.server.departures; ; {
-		aside := q.stepAside(p)
 		other, changed := q.obstacle(p)
 		if other == nil {
 			return nil
 		}
-		for answered := other.answered.Load(); !isClosed(changed) && aside == q.stepAside(p); {
+		// Some writes cease to be obstacles before they end: see paced.go and tours.go.
+		isSame := func() bool { _, now := q.obstacle(p); return now == changed }
+		for answered := other.answered.Load(); !isClosed(changed) && isSame(); {
 			select {
 			case <-changed:
 			case <-time.After(min(c.server.moment(), probeTime)):

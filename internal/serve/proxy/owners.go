@@ -27,6 +27,9 @@ func (parse fleetWrite) alone(cmd *command) func(*conn, [][]byte) []byte {
 			return syntaxError
 		}
 		reach := c.server.reachOf(cmd, c.own(cmd, append([][]byte{nil}, args...)))
+		if reach.everywhere {
+			defer c.beginTour(cmd, args)()
+		}
 		r := &request{writes: true, arrived: c.in.arrived, priority: c.priority}
 		c.holdUpReader(func() {
 			c.jobs.awaitAll(c.whole)
@@ -106,6 +109,9 @@ func (c *conn) fenceOwner(args [][]byte) func(context.Context) ([]byte, error) {
 	return func(ctx context.Context) ([]byte, error) {
 		stepped, ended := c.pace()
 		defer ended()
+		if how.TTL == 0 || how.TTL > 3*c.server.cfg.Timeout { // or it could end before a command that has passed it
+			ctx = c.reportingProgress(ctx)
+		}
 		handedOver, err := c.server.cfg.Client.Raw().FenceOwner(ctx, string(args[1]), how, stepped)
 		return array(bulk("0"), integer(int64(handedOver))), err
 	}
@@ -117,7 +123,7 @@ func (c *conn) unfenceOwner(args [][]byte) func(context.Context) ([]byte, error)
 		return nil
 	}
 	return func(ctx context.Context) ([]byte, error) {
-		return ok, c.server.cfg.Client.UnfenceOwner(ctx, string(args[1]), prefix)
+		return ok, c.server.cfg.Client.UnfenceOwner(c.reportingProgress(ctx), string(args[1]), prefix)
 	}
 }
 

@@ -107,16 +107,16 @@ func TestOpenBugAConsumerWaitsForAWriteThatWasPipelinedBehindItsTakeOver(t *test
 	})
 }
 
-func TestOpenBugAHungUpFenceThatWaitsForOneGroupHoldsUpTheOthers(t *testing.T) {
+func TestOpenBugAHungUpTakeOverThatWaitsForOneGroupHoldsUpTheOthers(t *testing.T) {
 	playAlone(t, func(s *stage) {
 		s.late[keyspace.HashSlot([]byte("down"))].Store(true)
-		s.hangUpInAFence()
+		s.hangUpIn("SESSION.TAKEOVER old new")
 		s.connect().send("GET a")
 		time.Sleep(DefaultTimeout / 2)
 		s.mu.Lock()
 		waits := len(s.calls) == 1
 		s.mu.Unlock()
-		s.answer("OWNER.FENCE", "+OK")
+		s.answer("SESSION.TAKEOVER", "+OK")
 		s.answer("GET a", "$1 0")
 		openbug.Shows(s, waits, "a read in a group that answers waited for one that is down")
 	})

@@ -87,6 +87,10 @@ func (s *hashSlotSet) add(hashSlots []int) {
 	}
 }
 
+func (s *hashSlotSet) has(hashSlot int) bool {
+	return s.bits != nil && s.bits[hashSlot/64]&(1<<(hashSlot%64)) != 0
+}
+
 func (s hashSlotSet) clone() hashSlotSet {
 	s.bits = slices.Clone(s.bits)
 	return s
@@ -103,6 +107,6 @@ func (s *hashSlotSet) meets(p precedence) bool {
 		case hashSlot == strictSlot:
 			return s.everywhere
 		}
-		return s.everywhere && !p.onlyOnKeys || s.bits != nil && s.bits[hashSlot/64]&(1<<(hashSlot%64)) != 0
+		return s.everywhere && !p.onlyOnKeys || s.has(hashSlot)
 	})
 }

@@ -41,8 +41,12 @@ func (cmd *command) fingerprint(words [][]byte) fingerprint {
 	if !cmd.countsTwice || cmd.hasID(words) {
 		return 0
 	}
+	return cmd.printOf(words[1:])
+}
+
+func (cmd *command) printOf(args [][]byte) fingerprint {
 	hash := xxh3.HashString(cmd.Name)
-	for _, word := range words[1:] {
+	for _, word := range args {
 		hash = xxh3.HashSeed(word, hash)
 	}
 	return fingerprint(hash | 1)

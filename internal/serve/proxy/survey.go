@@ -12,9 +12,10 @@ import (
 // It needs no answer from the fleet: the reader makes it at the end of the input, or the intake does if it gets there first.
 type survey struct {
 	once sync.Once
-	made chan struct{} // is closed once the next two are set
+	made chan struct{} // is closed once the next three are set
 	// unstarted has the writes that had no jobs yet, and all has the others too.
 	unstarted, all hashSlotSet
+	tours          int // counts the writes that go everywhere
 
 	// The rest is where the command that the reader is handling begins. mu also guards the input's buffer.
 	mu          sync.Mutex
@@ -73,6 +74,9 @@ func (c *conn) surveyInput() (prints []fingerprint) {
 			continue
 		}
 		s.unstarted.subscribes = s.unstarted.subscribes || cmd.rules&changesConsumer != 0
+		if cmd.rules&everyHashSlot != 0 {
+			s.tours++
+		}
 		for i, prefix := range prefixes {
 			_, prefixed := cmd.appendOwn(nil, nil, prefix, words)
 			if print := printers[i].take(cmd, prefixed); print != 0 && len(prints) < mostGivenUp {
