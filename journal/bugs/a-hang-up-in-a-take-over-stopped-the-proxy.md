@@ -40,7 +40,15 @@ An error for `SET a 1` only makes the consumer wait or repeat. So it waits, and 
 
 ## A group that is down
 
-That is no circle, and loses nothing, but it holds up the whole proxy for `--timeout`, and is still open. To step aside for it would let a fenced owner's writes pass in the very group that has yet to hear of the fence.
-A command could soundly pass in each group where the write has ended. That was not built: a library's repeat then waits behind the first, has ended nowhere, and stalls the proxy again.
+That is no circle, and loses nothing, but it held up the whole proxy for `--timeout`. To step aside for it would let a fenced owner's writes pass in the very group that has yet to hear of the fence.
 
-**Tests.** `proxy.TestNoCommandWaitsForTheConsumersOfAHungUpTakeOver` and the others in its file, and `proxy.TestAConsumerDoesNotWaitForATakeOverWhoseProgramHasHungUp`.
+**Fix.** The Go client tells the proxy of the hash slots in which a fence or a subscription, or the lifting of one, has ended. A command in those passes it (`tours.go`).
+That alone would not help with a library, whose repeat waits behind the first and has ended nowhere. So a write that is just like one that has ended in a hash slot counts as ended there too.
+On real processes one of two groups was frozen, and a program hung up on the same fence every 2 s. The longest read in the other group took 0.5 s, where it had taken 30 s, and each saw the heir.
+
+**What is left.** A command that has passed may be followed by that write again, from a repeat or after a move. That must change nothing.
+It would for `SESSION.TAKEOVER`, which would take a session that the old owner has made since, and for a fence that expires meanwhile. So those report no progress.
+A different fence that waits behind the first has ended nowhere either. To start it in each group where the first has ended would need the first never to return there, and a move can make it return.
+Listings, and consumers' reads behind a subscription, name no hash slot, and wait as before.
+
+**Tests.** `proxy.TestNoCommandWaitsForTheConsumersOfAHungUpTakeOver` and the others in its file, `proxy.TestAHungUpFenceHoldsUpOnlyTheHashSlotsWhereItHasNotEnded`, and `proxy.TestAConsumerDoesNotWaitForATakeOverWhoseProgramHasHungUp`.
