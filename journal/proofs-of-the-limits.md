@@ -120,6 +120,21 @@ A connection breaks after `watch`. go-redis 8 gives up, and later sends an unrel
 In one run a client has read `MOVED` for its first write, has made that write elsewhere, and sends a second. In the other it is still writing a pipeline of the two. The voter sees the same bytes, and in the second run must not apply the second write.
 So it [can never serve](bugs/a-pipeline-lost-its-order-when-its-hash-slot-arrived.md#why-the-connection-must-end) that hash slot on that connection, and what the library makes of a refusal or a closed connection is up to the library. Test: `TestAPipelineKeepsItsOrderWhenItsHashSlotArrives`.
 
+## Two pools of integers
+
+A pool is deleted while a session has its 1, and another is created with the same range. In one run both count tunnels, and in the other the second counts something else, and must start. [The commands are the same](bugs/one-address-goes-to-two-sessions.md#a-second-reading).
+Test: `TestASecondPoolOfIntegersGivesANumberThatWasTakenFromTheFirst`.
+
+## A fenced owner that gives no name
+
+For each command that such an owner can still send, a healthy program that follows the manual [sends the same bytes in the same state](bugs/a-fenced-owner-that-names-nobody-overwrites-its-heir.md#what-is-left-and-its-proof), perhaps through the same proxy.
+Test: `TestAFencedOwnerThatGivesNoNamePassesForAnother`.
+
+## A hang-up that is still crossing a network
+
+In one run a write was sent before another connection's, and delayed. In the other it was sent after that one's `OK`. The proxy [gets the same bytes at the same times](bugs/a-hang-up-was-hidden-behind-a-long-pipeline.md#what-is-left-and-why-no-fix-exists), and in the second run must apply it last.
+Test: `TestAHangUpThatHasYetToArriveIsOvertaken`.
+
 ## A password that is sent
 
 The client sees the same handshake from the thief as from the voter, and a voter sees the same `AUTH` from the thief as from the client. Test: `TestAStockClientGivesAnImpostorItsPasswordButNothingOfItsCertificate`.

@@ -17,4 +17,4 @@
 
 **What remains.** A sender that gives no name cannot be told from a healthy one. That includes the proxy's clients, which must be among their heirs.
 
-**Tests.** `client.TestAFencedOwnerCannotWriteWithAFenceThatItHasRead`, and for what remains `session.TestOpenBugAFencedOwnerThatGivesNoNamePassesForAnother`.
+**Tests.** `client.TestAFencedOwnerCannotWriteWithAFenceThatItHasRead`, and for what remains `session.TestAFencedOwnerThatGivesNoNamePassesForAnother`.

@@ -37,3 +37,15 @@ So wherever a fenced owner and a healthy program send the same command in the sa
 [The rule that refuses both](../patches/every-write-is-named-beside-a-fence.diff) was built: while a fence covers a key, every write to an owner's session there, and every further fence, must name its sender. All three symptoms went.
 But a handover to oneself then got `FENCED`, in the Go client too, and so would a second failover by any program of release 7. One fence with no prefix would also stop every other program that names nobody. So it was not kept.
 A program that does name itself is safe already, and one that does not cannot be made so without refusing its healthy twin.
+
+## A second reading
+
+**The proof stands,** so this is now [a limit](../../docs/limits.md#a-fenced-owner-that-gives-no-name), shown by `session.TestAFencedOwnerThatGivesNoNamePassesForAnother`. Three narrower refusals were tried on paper.
+
+| refuse | its healthy twin |
+|---|---|
+| a nameless handover, only of a session that has the mark | the third owner, taking for itself a session that has been through one failover |
+| a nameless fence, only of the heir of a fence that still holds | the next heir, in a second failover. It is among the heirs that it names, as the manual says, and the bytes do not show that |
+| nameless writes after any handover | an owner that uses only the basic commands, in a fleet where nobody is ever fenced |
+
+Level 8 already makes heirs name themselves, but the manual always asked that of them. Each refusal here would fail a program that follows the manual, in a failover, to protect one that does not. Users would not gain.

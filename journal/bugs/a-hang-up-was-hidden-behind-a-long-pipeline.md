@@ -46,10 +46,19 @@ Every read now excludes the look for unread input, since a small one can empty t
 
 ## What is left, and why no fix exists
 
-It takes a program in another network namespace, or a kernel that does not answer: one before Linux 5.4, or without `tcp_diag`. Only the first is covered by this proof, which awaits a second reader.
+It takes a program in another network namespace, or a kernel that does not answer: one before Linux 5.4, or without `tcp_diag`. Only the first is covered by this proof.
 
 In one run a program sends `SET k old` on connection A, closes it, and sends `SET k new` on B. The network delays A's packets until B has its `OK`.
 In the other, a program sends `SET k new` on B, gets `OK`, and then sends `SET k old` on A and closes it. The proxy receives the same bytes at the same times. TCP's timestamps are optional, and a retransmission has a new one.
 The key must end as `new` in the first run, and `old` in the second, where an error would drop a write that nobody sees fail. To hold B's reply back would mean to wait for every idle connection, for ever. A full buffer is only one cause of such a delay.
 
-**Tests.** `proxy.TestAHangUpBehindALongPipelineIsNotOvertaken` has each way to hide, and passed 1,000 times. `proxy.TestOpenBugAHangUpThatIsOutOfSightIsOvertaken` shows what is left. The tester's script is right in all 80 rounds, with pipelines of 300 KB to 3 MB.
+**Tests.** `proxy.TestAHangUpBehindALongPipelineIsNotOvertaken` has each way to hide, and passed 1,000 times. `proxy.TestAHangUpThatHasYetToArriveIsOvertaken` shows what is left. The tester's script is right in all 80 rounds, with pipelines of 300 KB to 3 MB.
+
+## A second reading
+
+**The proof stands for a program that is out of sight,** so that is now [a limit](../../docs/limits.md#a-hang-up-that-is-still-crossing-a-network).
+Refusing the late write is no way out. It may arrive well before its connection's end, and is then just a write of a program that is still there. Refusing every peer that is out of sight would forbid the proxy to programs that always read their replies.
+The same holds if the proxy's own socket is full: a loader that has gone looks like one that will send for ever. The old write was never answered, so the history stays linearizable.
+The old test raced a full buffer, and so could assert nothing. The new one plays the proof's bytes.
+
+It does not cover a local program on a kernel that does not answer, since `/proc/net/tcp` would show that socket's state. Reading that for each command would be far too slow, but the proxy could read it only when it cannot drain. That was not built, and stays a known issue.

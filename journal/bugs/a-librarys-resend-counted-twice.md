@@ -31,7 +31,7 @@ One time, 100 ms, now says whether a program waits for its replies, both for the
 
 ## What remains, and why no fix exists
 
-This proof awaits a second reader. These still count twice:
+These still count twice:
 
 1. a resend straight to a voter, or to another proxy;
 2. a write whose reply was on its way when its library gave up;
@@ -53,3 +53,10 @@ Every rule that forgets, or refuses only once, leaves a run that counts twice. C
 It would also have every voter keep a fingerprint of each such write.
 
 **Tests.** `proxy.TestAResendIsRefusedOnceForEachWriteThatWasGivenUp`, and the others in its file.
+
+## A second reading
+
+**The proof stands for cases 2 and 3, and not for 1 and 4,** so this stays a known issue. It shows that no rule stops every resend, short of refusing every such write that has no ID, which would take `INCR` from every stock library. It does not show that these two must remain.
+
+- Case 1 is the one that plain use meets, at each death of a leader. The same proof was true of the proxy, where a refusal helped all the same. At a voter the fix is the narrower window above. It is sound, and works wherever a counter has one caller at a time. It needs fingerprints of the last entries' writes on every voter, and was not built.
+- Case 4 comes from a bound of ours. Beyond it, the proxy could remember hash slots in place of writes, and refuse every such write there for the five seconds. That would fail honest programs for one loader's sake, and was not built.

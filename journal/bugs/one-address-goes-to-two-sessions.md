@@ -39,3 +39,9 @@ release 7 documents it as right. The commands are the same, since a pool's name 
 And no refusal could make numbers unique across pools, because `b` may as well be created a moment before `a` is deleted. What the store does promise is that no two sessions have one value of one pool.
 
 **Tests.** `client.TestANewPoolIsRefusedTheAddressesThatAnotherHasLeftReserved`, `frontend.TestANewPoolOfAddressesWaitsForEveryGroupsStrays`, `session.TestOnlyAPoolsPresentValuesCanBeReserved`, `session.TestAValueThatItsPoolHasLostIsNotRenewed`, `client.TestReadyValuesEndWithTheirPool`.
+
+## A second reading
+
+**The proof about integers stands,** so that is now [a limit](../../docs/limits.md#two-pools-of-integers), shown by `session.TestASecondPoolOfIntegersGivesANumberThatWasTakenFromTheFirst`.
+Its last argument is weak alone, since pools of addresses may overlap too, and are refused all the same. What decides it is that the refusal would hit programs that are right, for as long as another function's sessions live, and that they could do nothing about it.
+Refusing `DEL` instead, or only a second pool of the same user, fails likewise: one function has pools of both kinds, and `DEL` is how it changes one. Each alias names its pool, so the store never gives one alias twice.

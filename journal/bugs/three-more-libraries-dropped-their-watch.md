@@ -26,7 +26,7 @@ So a nameless connection in RESP2 gets `CLUSTERDOWN` in place of `MOVED` for as 
 **What remains.** phpredis can also reload its whole map after another group's redirect. If two groups fail over during one watch, and the program asks the other first, its transaction still goes to a new connection.
 Only refusing every nameless `WATCH` would stop that, which [was tried and undone](ioredis-drops-its-watch.md).
 
-**Nothing tells it from a sound client.** This proof awaits a second reader. A stand-in server recorded three programs that watch and read a key: `RedisCluster` of phpredis 5.3.7, its client of one server, and redis-py 4.3.4.
+**Nothing tells it from a sound client.** A stand-in server recorded three programs that watch and read a key: `RedisCluster` of phpredis 5.3.7, its client of one server, and redis-py 4.3.4.
 Each sent `WATCH k` and `GET k` as its connection's first commands, byte for byte the same. The last two keep to that connection. The first also sends `CLUSTER SLOTS`, but on another connection, perhaps to another voter, as any cluster client on its machine does.
 The fleet takes part in the bad run at three points, and at each a sound run looks the same:
 
@@ -37,3 +37,13 @@ The fleet takes part in the bad run at three points, and at each a sound run loo
 | the `MULTI` at the new leader | a second worker that never watched, while the first has given up | refuse nameless transactions on that hash slot for ever, since the first may come at any time |
 
 **Tests.** `stock.TestNoLibraryLosesAnUpdateUnderItsWatch`, `stock.TestALibraryFollowsAWatchedKeyToAnotherGroup`, `frontend.TestLettuceAndRedisPyWithClusterTransactionsAreRefusedAWatch` and `frontend.TestAClientThatMayBePhpredisIsNotRedirectedAwayFromItsWatch`.
+
+## A second reading
+
+**The proof does not stand as one that no fix exists,** so this stays a known issue. It does show that some sound command must be refused. But its first row is wrong about the price.
+
+- Any client can give a name, with `CLIENT SETNAME` or `CLIENT SETINFO`. The same price was accepted for [`watch` in lower case](a-sound-client-is-refused-its-watch.md): it loses nothing, shows at once, and has a remedy of one line.
+- The bad run needs a second group. Two of the three recorded programs are clients of one server, which follow no redirect, and so have little use for such a fleet.
+
+So the fix is to refuse `WATCH` to a nameless client in RESP2 if the fleet has more than one group. It was not made, because it is not clear that users gain.
+Every phpredis program that keeps to one hash slot would lose `WATCH`, as would `redis-cli` and programs that write the protocol themselves, and some would find out only when their fleet grows. Those that gain have ignored the manual, and met two failovers within one watch.

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 )
 
@@ -31,9 +30,17 @@ func TestAHangUpBehindALongPipelineIsNotOvertaken(t *testing.T) {
 	}
 }
 
-func TestOpenBugAHangUpThatIsOutOfSightIsOvertaken(t *testing.T) {
-	last := writeAfterALongPipeline(t, true, hiding{halfFull: true, outOfSight: true})
-	openbug.MayShow(t, last != "new", "a write of a program that had hung up replaced a confirmed one")
+// A network has delayed the first connection's write, or else the program has sent it last. The proxy cannot tell which.
+func TestAHangUpThatHasYetToArriveIsOvertaken(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		first, second := s.connect(), s.connect()
+		second.send("SET k new")
+		s.answer("once SET k new", "+OK")
+		second.expect("+OK")
+		first.send("SET k old")
+		first.hangUp()
+		s.answer("once SET k old", "+OK")
+	})
 }
 
 // writeAfterALongPipeline returns the value that was written last. It holds the lock that every

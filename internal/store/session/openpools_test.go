@@ -19,16 +19,3 @@ func TestOpenBugAValuesFirstKeyGetsItBackFromItsHeirBeforeTheQuarantine(t *testi
 	token = do(s, Op{Kind: Reserve, Key: []byte(alias), Value: first}).Version
 	openbug.Shows(t, do(s, Op{Kind: Create, Key: first, Labels: carrying(alias, token)}).Status == OK, "the value goes from %s to %s with no quarantine", heir, first)
 }
-
-// Integers do not count as strays.
-func TestOpenBugASecondPoolGivesAValueThatWasTakenBeforeTheFirstChanged(t *testing.T) {
-	s := withPool(t, "p", "1", "1", 0)
-	s.RaiseLevel(NewestLevel)
-	early, earlyToken := take(s, "p", key(1))
-	do(s, Op{Kind: Remove, Keys: [][]byte{[]byte("p")}})
-	definition, _ := DefinePool([]byte("1"), []byte("1"), 0)
-	expectStatus(t, s, &Op{Kind: CreatePool, Key: []byte("q"), Value: definition}, OK)
-	late, lateToken := take(s, "q", key(2))
-	expectStatus(t, s, &Op{Kind: Create, Key: key(2), Labels: carrying(late, lateToken)}, OK)
-	openbug.Shows(t, do(s, Op{Kind: Create, Key: key(1), Labels: carrying(early, earlyToken)}).Status == OK, "two sessions have %s and %s", early, late)
-}

@@ -1,16 +1,16 @@
 package session
 
-import (
-	"testing"
-
-	"example.com/muster/internal/lab/openbug"
-)
+import "testing"
 
 // Each write here comes from the fenced owner "old".
-func TestOpenBugAFencedOwnerThatGivesNoNamePassesForAnother(t *testing.T) {
+func TestAFencedOwnerThatGivesNoNamePassesForAnother(t *testing.T) {
 	s, old, heir, third := bequeathedStore(t, NewestLevel, false), []byte("old"), []byte("heir"), []byte("third")
 	fenceOf := func(key string) uint64 { return do(s, Op{Kind: Get, Key: []byte(key)}).Fence }
-	shows := func(op Op, symptom string) { openbug.Shows(t, do(s, op).Status == OK, "it %s", symptom) }
+	shows := func(op Op, symptom string) {
+		if status := do(s, op).Status; status != OK {
+			t.Errorf("it gets %v when it %s, and so would a healthy program", status, symptom)
+		}
+	}
 	shows(Op{Kind: Handover, Key: []byte("b"), Fence: fenceOf("b"), Owner: third}, "hands its heir's session to a third owner")
 	shows(Op{Kind: FenceOwner, Key: heir, Labels: Labels{}.Append(Label{Name: third})}, "fences its heir")
 
