@@ -41,12 +41,11 @@ const (
 // The error is ErrFenced if an heir or this process has itself been fenced, and otherwise
 // ErrUnknown if only part of the work was done.
 func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (handedOver int, err error) {
-	return c.Raw().FenceOwner(ctx, owner, how, func(bool) {})
+	return c.Raw().FenceOwner(ctx, owner, how, func() {})
 }
 
-// FenceOwner is the client's. Once every group has fenced the owner, it calls shutOut after each step.
-// The argument says whether that step's group had no room for more events.
-func (r Raw) FenceOwner(ctx context.Context, owner string, how Fencing, shutOut func(paused bool)) (handedOver int, err error) {
+// FenceOwner is the client's. It calls shutOut, once or more, when every group has fenced the owner and only handovers are left.
+func (r Raw) FenceOwner(ctx context.Context, owner string, how Fencing, shutOut func()) (handedOver int, err error) {
 	c := r.client
 	var fenced sync.Map
 	isFree := func(a anchor) bool { _, is := fenced.Load(a); return !is }
@@ -69,9 +68,9 @@ func (r Raw) FenceOwner(ctx context.Context, owner string, how Fencing, shutOut 
 			count.Add(f.number())
 			if err == nil && cursor == "0" {
 				fenced.Store(a, true)
-			}
-			if err == nil && !slices.ContainsFunc(*c.fleet.anchors.Load(), isFree) {
-				shutOut(next == cursor && next != "0")
+				if !slices.ContainsFunc(*c.fleet.anchors.Load(), isFree) {
+					shutOut()
+				}
 			}
 			if err != nil || next == "0" {
 				return err

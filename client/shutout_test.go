@@ -16,7 +16,7 @@ func TestAFenceSaysThatItsOwnerIsShutOutOnlyOnceEveryGroupHasDoneSo(t *testing.T
 	c, ctx, owner := connect(), t.Context(), rand.Text()
 	defer c.Close()
 	var told sync.Once
-	must(c.Raw().FenceOwner(ctx, owner, client.Fencing{TTL: time.Hour}, func(bool) {
+	must(c.Raw().FenceOwner(ctx, owner, client.Fencing{TTL: time.Hour}, func() {
 		told.Do(func() {
 			for i := range 32 {
 				if _, err := client.Bytes(c).Create(ctx, fmt.Sprint(owner, i), owner, nil); !errors.Is(err, client.ErrFenced) {

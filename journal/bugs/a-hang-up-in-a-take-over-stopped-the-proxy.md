@@ -12,18 +12,19 @@ The tester's consumer now misses none, and the `GET` takes 0.9 s, which is the t
 **Cost.** A survey no longer stops at the first write that goes everywhere.
 
 **A consumer that wrote before it acknowledged** still closed the circle: it missed 7,355 of 24,000 handovers, and a `GET` took 20 s.
-The second fix let a command pass once the owner was shut out, if a read showed that it owned none of the command's keys ([the patch that removed it](../patches/passing-a-take-over-by-owner.diff)).
-The circle still closed if the consumer read a session of the old owner's, used an alias, or if a second fence or a subscription had been hung up on. Each case needed another exception.
+The second fix lets a command pass once the owner is shut out, if a read shows that it owns none of the command's keys (`bequests.go`). The rest of the fence cannot touch those, so nobody can tell the two orders apart.
 
-## One rule
+**Still open.** The circle closes if the consumer reads a session of the old owner's or uses an alias, or if a second fence, a take-over or a subscription has been hung up on.
+
+## One rule, which was undone
 
 **Three promises conflict.** A hung-up fence comes before later commands, a working consumer misses nothing, and a group's events are bounded.
 Let the handovers' events exceed the bound, and let the consumer list the old owner's sessions before each acknowledgement. The listing needs the last handover, which needs room, which needs the acknowledgement. The proxy cannot tell that consumer's commands from others.
-Events that are lost cannot be brought back. The fence was never answered, and so no program knows that it has ended. So the order gives way.
+Events that are lost cannot be brought back. The fence was never answered, and so no program knows that it has ended. So the order was made to give way.
 
-**Fix.** A second after a departed fence has shut its owner out and had to pause for its consumers, the writes that go everywhere hold up only each other, until it ends (`paced.go`).
-No confirmed write can be replaced by that. Those writes change no value, and no session that has left the owner, and an unfence still waits.
-On real processes, with two fences and a subscription hung up on, a consumer read the old owner's sessions and reserved aliases. It had missed 12,893 of 24,000 events, with a stall of 20 s. It now misses none, and its longest wait is 1.5 s.
+**The rule.** A second after a departed fence had shut its owner out and paused for its consumers, the writes that go everywhere held up only each other, until it ended ([the patch](../patches/stepping-aside-for-a-take-overs-consumers.diff)).
+The wrong guess was that this could replace no confirmed write, since those writes change no value. [It did](a-hung-up-take-over-undid-a-later-write.md).
+On real processes, with two fences and a subscription hung up on, a consumer read the old owner's sessions and reserved aliases. It had missed 12,893 of 24,000 events, with a stall of 20 s. With the rule it missed none, and its longest wait was 1.5 s.
 
 | option | |
 |---|---|
@@ -32,9 +33,7 @@ On real processes, with two fences and a subscription hung up on, a consumer rea
 | Let the fence go on in the background | Its later steps would undo a confirmed unfence |
 | Stop pacing after a hang-up | It costs every consumer events, and not only one that uses this proxy |
 
-**Cost.** During such a pause a command may find a session with its old owner, or pass a second fence that has not begun. A command on other keys waits for up to 1.5 s beyond the first pause, where the second fix let it pass at once.
-
-**What is left** awaits a second reader. The circle closes if the consumer must follow a write that itself must follow the fence: one that was pipelined behind it, or its own fence or subscription.
+**No rule can open every circle.** One closes if the consumer must follow a write that itself must follow the fence: one that was pipelined behind it, or its own fence or subscription.
 Take `OWNER.FENCE` and `SET a 0` on one connection, and then the consumer's `SET a 1`. If that goes first, a confirmed write is replaced. If `SET a 0` passes the fence, one connection's order is broken, for a program that may still read its replies.
 An error for `SET a 1` only makes the consumer wait or repeat. So it waits, and the loss is counted.
 
@@ -51,4 +50,4 @@ It would for `SESSION.TAKEOVER`, which would take a session that the old owner h
 A different fence that waits behind the first has ended nowhere either. To start it in each group where the first has ended would need the first never to return there, and a move can make it return.
 Listings, and consumers' reads behind a subscription, name no hash slot, and wait as before.
 
-**Tests.** `proxy.TestNoCommandWaitsForTheConsumersOfAHungUpTakeOver` and the others in its file, `proxy.TestAHungUpFenceHoldsUpOnlyTheHashSlotsWhereItHasNotEnded`, and `proxy.TestAConsumerDoesNotWaitForATakeOverWhoseProgramHasHungUp`.
+**Tests.** `proxy.TestACommandPassesAHungUpTakeOverThatCannotTouchItsKeys` and the others in its file, `proxy.TestAHungUpFenceHoldsUpOnlyTheHashSlotsWhereItHasNotEnded`, and `proxy.TestAConsumerDoesNotWaitForATakeOverWhoseProgramHasHungUp`.

@@ -40,8 +40,8 @@ type departure struct {
 	// progressAt is when a connection that it was waiting for was last seen to get an answer.
 	progressAt atomic.Pointer[time.Time]
 	survey     survey
-	// paced is set while it performs a take-over that steps aside, whether or not it has departed. See paced.go.
-	paced atomic.Pointer[atomic.Bool]
+	// bequest is set whether or not it has departed. See bequests.go.
+	bequest atomic.Pointer[bequest]
 	// tour is set while its reader handles a write that goes everywhere. See tours.go.
 	tour atomic.Pointer[tour]
 }
@@ -114,6 +114,8 @@ type precedence struct {
 	onlyUnstarted bool
 	// onlyOnKeys leaves out the writes that go everywhere.
 	onlyOnKeys bool
+	// passes, if set, is left out too.
+	passes *bequest
 }
 
 // precedenceIn is for a command that is being handled now.
@@ -131,7 +133,6 @@ func (q *departures) obstacle(p precedence) (*conn, <-chan struct{}) {
 	if p.upTo == 0 {
 		return nil, nil
 	}
-	p.onlyOnKeys = p.onlyOnKeys || q.stepAside(p)
 	for _, c := range slices.Backward(q.present()) {
 		d, p := &c.departure, p
 		if d.ticket.Load() > p.upTo {
@@ -139,7 +140,7 @@ func (q *departures) obstacle(p precedence) (*conn, <-chan struct{}) {
 		} else if !isClosed(d.survey.made) {
 			return c, d.survey.made
 		}
-		p.onlyOnKeys = p.onlyOnKeys || q.hasToured(c, p.hashSlots)
+		p.onlyOnKeys = p.onlyOnKeys || p.passes.isOf(d) || q.hasToured(c, p.hashSlots)
 		switch {
 		case !d.survey.all.meets(p):
 		case d.survey.unstarted.meets(p) && !isClosed(d.allStarted):
@@ -183,7 +184,7 @@ func (c *conn) awaitDeparted(ctx context.Context, p precedence, writes bool) err
 		if other == nil {
 			return nil
 		}
-		// Some writes cease to be obstacles before they end: see paced.go and tours.go.
+		// Some writes cease to be obstacles before they end: see tours.go.
 		isSame := func() bool { _, now := q.obstacle(p); return now == changed }
 		for answered := other.answered.Load(); !isClosed(changed) && isSame(); {
 			select {
@@ -253,7 +254,10 @@ func (c *conn) queueBehindDeparted(r *request) (err error) {
 	}
 	if first := (precedence{upTo: p.upTo, hashSlots: p.hashSlots, onlyUnstarted: true}); q.holdUp(first) {
 		ctx, done := c.untilOverdue(r.ctx, r.due, r.hashSlots)
-		c.holdUpReader(func() { err = c.awaitDeparted(ctx, first, r.writes) })
+		c.holdUpReader(func() {
+			first.passes = c.passBequest(ctx, r, first)
+			err = c.awaitDeparted(ctx, first, r.writes)
+		})
 		done()
 		c.makeUpForWait(r)
 	}

@@ -16,7 +16,7 @@
 // To follow a command, read conn.go (from the socket), order.go and sequence.go (when it may start), forward.go
 // (to the fleet, and which errors are true) and outbox.go (back to the socket). memory.go has the bounds.
 // departures.go has the queue in which others wait once a program has hung up, and reach.go says where.
-// paced.go keeps them from waiting for the consumers of a take-over, and inflow.go and farend.go uncover a hang-up that is stuck behind unread input.
+// bequests.go and tours.go say when a command may pass a fence, and inflow.go and farend.go uncover a hang-up that is stuck behind unread input.
 // resends.go refuses a write that such a program's library may have sent again.
 // lone.go is the short way for a command that is all its connection has, and gets.go for a pipeline of GETs.
 // split.go has the commands on several hash slots, and snapshot.go reads those at one instant.

@@ -26,6 +26,9 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	}
 	r := request{command: cmd, writes: cmd.writes(), bytes: sizeOf(words), routes: reach.routes, keys: reach.keys, hashSlots: hashSlotsOf(reach.routes)}
 	r.print = cmd.fingerprint(words)
+	if cmd.Kind == session.Atomic {
+		r.parts = [][][]byte{words}
+	}
 
 	send := (*conn).send
 	switch v := reach.reserving; {

@@ -107,12 +107,12 @@ func (c *conn) fenceOwner(args [][]byte) func(context.Context) ([]byte, error) {
 		return nil
 	}
 	return func(ctx context.Context) ([]byte, error) {
-		stepped, ended := c.pace()
-		defer ended()
+		b := &bequest{string(args[1]), argumentsOf(args)}
+		defer c.departure.bequest.Store(nil)
 		if how.TTL == 0 || how.TTL > 3*c.server.cfg.Timeout { // or it could end before a command that has passed it
 			ctx = c.reportingProgress(ctx)
 		}
-		handedOver, err := c.server.cfg.Client.Raw().FenceOwner(ctx, string(args[1]), how, stepped)
+		handedOver, err := c.server.cfg.Client.Raw().FenceOwner(ctx, b.owner, how, func() { c.departure.bequest.Store(b) })
 		return array(bulk("0"), integer(int64(handedOver))), err
 	}
 }

@@ -54,17 +54,15 @@ const (
 	anyHashSlot = keyspace.HashSlots + iota
 	// allHashSlots has only the writes that go everywhere, which are those that change a fence or a consumer.
 	allHashSlots
-	// subscriptionsSlot has only those that change a consumer.
+	// subscriptionsSlot has only those that change a consumer. A take-over waits for consumers, so their reads must not wait for it.
 	subscriptionsSlot
-	// strictSlot is like allHashSlots, for those writes themselves. They never step aside for each other.
-	strictSlot
 )
 
 var anywhere, fleetWide, subscriptions = []int{anyHashSlot}, []int{allHashSlots}, []int{subscriptionsSlot}
 
 func (r reach) hashSlots() []int {
 	if r.everywhere {
-		return []int{anyHashSlot, strictSlot}
+		return anywhere
 	}
 	return hashSlotsOf(r.routes)
 }
@@ -103,9 +101,7 @@ func (s *hashSlotSet) meets(p precedence) bool {
 		case s.unseen:
 			return true
 		case hashSlot == subscriptionsSlot:
-			return s.subscribes && !p.onlyOnKeys
-		case hashSlot == strictSlot:
-			return s.everywhere
+			return s.subscribes
 		}
 		return s.everywhere && !p.onlyOnKeys || s.has(hashSlot)
 	})

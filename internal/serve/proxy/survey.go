@@ -12,10 +12,13 @@ import (
 // It needs no answer from the fleet: the reader makes it at the end of the input, or the intake does if it gets there first.
 type survey struct {
 	once sync.Once
-	made chan struct{} // is closed once the next three are set
+	made chan struct{} // is closed once the next five are set
 	// unstarted has the writes that had no jobs yet, and all has the others too.
 	unstarted, all hashSlotSet
 	tours          int // counts the writes that go everywhere
+	// fence has the arguments of an OWNER.FENCE, if no other of them goes everywhere. hasOneDatabase means that those say all.
+	fence          string
+	hasOneDatabase bool
 
 	// The rest is where the command that the reader is handling begins. mu also guards the input's buffer.
 	mu          sync.Mutex
@@ -76,6 +79,10 @@ func (c *conn) surveyInput() (prints []fingerprint) {
 		s.unstarted.subscribes = s.unstarted.subscribes || cmd.rules&changesConsumer != 0
 		if cmd.rules&everyHashSlot != 0 {
 			s.tours++
+			s.fence = ""
+			if s.tours == 1 && cmd.Name == "OWNER.FENCE" {
+				s.fence, s.hasOneDatabase = argumentsOf(words[1:]), len(c.server.cfg.Databases) == 1
+			}
 		}
 		for i, prefix := range prefixes {
 			_, prefixed := cmd.appendOwn(nil, nil, prefix, words)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -45,4 +46,19 @@ func TestAHungUpFenceHoldsUpOnlyTheHashSlotsWhereItHasNotEnded(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOpenBugAHungUpTakeOverThatWaitsForOneGroupHoldsUpTheOthers(t *testing.T) {
+	playAlone(t, func(s *stage) {
+		s.late[keyspace.HashSlot([]byte("down"))].Store(true)
+		s.hangUpIn("SESSION.TAKEOVER old new")
+		s.connect().send("GET a")
+		time.Sleep(DefaultTimeout / 2)
+		s.mu.Lock()
+		waits := len(s.calls) == 1
+		s.mu.Unlock()
+		s.answer("SESSION.TAKEOVER", "+OK")
+		s.answer("GET a", "$1 0")
+		openbug.Shows(s, waits, "a read in a group that answers waited for one that is down")
+	})
 }

@@ -120,7 +120,7 @@ func (c *conn) exec([][]byte) []byte {
 	}
 	c.start(request{
 		command: c.server.commands["EXEC"], hashSlots: []int{t.hashSlot}, keys: t.keys, bytes: t.bytes, writes: t.writes(),
-		routes: [][]byte{t.lastKey}, print: t.print,
+		routes: [][]byte{t.lastKey}, parts: t.words, print: t.print,
 		perform: func(ctx context.Context) []byte { return c.conclude(t.send(ctx, c, resp3)) },
 	})
 	return nil
