@@ -30,7 +30,7 @@ The Go client and the proxy now ask every group for `POOL.STRAYS` before they cr
 
 It costs every group's answer for a new pool. Two overlapping pools that are both deleted keep each other from being created again until their sessions end.
 
-**Programs that send `POOL.CREATE` straight to a voter** made no check. The leader now makes it for them, in a `MULTI` too. It reads no further on that connection, waits for its earlier commands, and asks every group over links like its sweeper's.
+**Programs that send `POOL.CREATE` straight to a voter** made no check. The leader now makes it for them. It reads no further on that connection, waits for its earlier commands, and asks every group over links like its sweeper's.
 That is before the command is proposed, so no replica waits. On real processes with TLS it took about 10 ms for three groups, and 3 s to refuse while one was down.
 The Go client's own check stays, since it can wait for a group without holding up its other calls. A leader whose sweeper cannot reach some group now creates no pool of addresses, even for a client that can.
 

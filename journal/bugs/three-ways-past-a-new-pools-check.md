@@ -13,3 +13,17 @@
 **A fourth way.** IPv6 prefixes of another length were not counted. The range is now worked out in each length that has strays (`session.TestStraysAreCountedWhateverTheLengthOfTheirPrefixes`).
 
 **Tests.** `proxy.TestATransactionCannotCreateAPoolOfAddresses`, `frontend.TestStraysAreCountedWhoeverLeftThem` and `proxy.TestARangeIsCheckedAfterTheWritesOfAProgramThatHasHungUp`. Each fails without its fix.
+
+## Three more
+
+A later tester (a model) showed the first two on real processes, and found the third by reading.
+
+| cause | fix | cost |
+|---|---|---|
+| A voter made its check before a `MULTI`, and so missed a `DEL` inside it | From feature level 8 it refuses a pool of addresses there, as the proxy does | Release 7 allowed that |
+| A pool's own strays never counted. With another IPv6 prefix length they have other aliases, and overlap the new values | They count unless the form is the same | Such a change waits for the old sessions to end |
+| A leader skipped the check for a pool that existed, though another connection's `DEL` could be ahead in the log | The op then has `IfPresent`, and so creates nothing | That race gets `ERR` |
+
+To ask every group for an existing pool too would have kept every program that creates its pools at start-up from starting while one group is down.
+
+**Tests.** `frontend.TestATransactionCannotCreateAPoolOfAddresses`, `session.TestAPoolsOwnStraysCountIfItsPrefixesGetAnotherLength` and `frontend.TestAPoolThatIsDeletedByAnotherIsNotCreatedAgainUnchecked`.

@@ -9,6 +9,7 @@ import (
 
 // A new pool must not give out addresses that another has left reserved (session/strays.go), and those may be in any group.
 // So its command waits for the connection's earlier ones, which may delete a pool, and then until every group has been asked.
+// A transaction cannot wait so between its commands, and may not create one.
 
 // A rangeCheck lasts until its command has been dealt with.
 type rangeCheck struct {
@@ -21,19 +22,13 @@ func (c *Conn) awaitsRanges() bool {
 	return check != nil && !check.answered && (check.asked || len(c.bursts) > 0)
 }
 
-// holdForRanges reports whether a command that has some CreatePool ops must be postponed.
-func (c *Conn) holdForRanges(ops ...*session.Op) bool {
+// holdForRanges reports whether a CreatePool op must be postponed.
+func (c *Conn) holdForRanges(op *session.Op) bool {
 	s := c.service
 	if check := c.wait.forRanges; check != nil && check.asked {
 		return !check.answered
 	}
-	var ranges []session.PoolRange
-	for _, op := range ops {
-		if r, isOfAddresses := op.PoolRange(); isOfAddresses {
-			ranges = append(ranges, r)
-		}
-	}
-	if len(ranges) == 0 || s.cfg.CountStrays == nil || !s.hasLevel(session.CheckedValuesLevel) || !s.cfg.Backend.Leads() {
+	if !s.needsRangeCheck(op) || s.cfg.CountStrays == nil || !s.cfg.Backend.Leads() {
 		return false
 	}
 	check := new(rangeCheck)
@@ -41,12 +36,14 @@ func (c *Conn) holdForRanges(ops ...*session.Op) bool {
 	if len(c.bursts) > 0 {
 		return true
 	}
-	if c.transaction == nil && s.cfg.Backend.Sessions().Peek(&session.Op{Kind: session.ReadPool, Key: ops[0].Key}).Status == session.OK {
-		return false // it creates nothing
+	if s.cfg.Backend.Sessions().Peek(&session.Op{Kind: session.ReadPool, Key: op.Key}).Status == session.OK {
+		op.Flags |= session.IfPresent // so that it creates nothing even if a DEL is ahead of it in the log
+		return false
 	}
 	check.asked = true
-	isIndependent := c.order.unordered && c.transaction == nil
-	s.cfg.CountStrays(ranges, func(strays int, err error) {
+	isIndependent := c.order.unordered
+	r, _ := op.PoolRange()
+	s.cfg.CountStrays([]session.PoolRange{r}, func(strays int, err error) {
 		s.home.tell(c, func() { check.answered, check.refusal = true, refusalOfRanges(strays, err, isIndependent) })
 	})
 	return true
@@ -70,11 +67,10 @@ func (c *Conn) judgeRanges() resp.Failure {
 	return c.wait.forRanges.refusal
 }
 
-func (t *transaction) newPools() (ops []*session.Op) {
-	for _, q := range t.queue {
-		if q.call != nil && q.call.Op.Kind == session.CreatePool {
-			ops = append(ops, &q.call.Op)
-		}
+func (s *Service) needsRangeCheck(op *session.Op) bool {
+	if op.Kind != session.CreatePool {
+		return false
 	}
-	return ops
+	_, isOfAddresses := op.PoolRange()
+	return isOfAddresses && s.hasLevel(session.CheckedValuesLevel)
 }

@@ -31,8 +31,6 @@ func TestANewPoolOfAddressesWaitsForEveryGroupsStrays(t *testing.T) {
 		{"DEL p; " + create + "; EXISTS q", 2, nil, `^1 -ERR 2 addresses.* 0$`},
 		{"DEL p; " + create + "; EXISTS q", 0, errors.New("down"), `^1 -ERR .*every group.* 0$`},
 		{"CLIENT UNORDERED; DEL p; " + create, 0, errors.New("down"), `1 -TRYAGAIN .*every group`},
-		{"DEL p; MULTI; " + create + "; EXEC; EXISTS q", 2, nil, `-ERR 2 addresses.* 0$`},
-		{"DEL p; MULTI; " + create + "; EXEC; EXISTS q", 0, nil, `OK\] 1$`},
 	} {
 		var b *backend
 		var asked []string
@@ -61,6 +59,33 @@ func TestANewPoolOfAddressesWaitsForEveryGroupsStrays(t *testing.T) {
 		if existed := c.strays == 0 && c.err == nil; (len(asked) == 1) != existed {
 			t.Errorf("%s: after a repeat it has asked for %q", c.lines, asked)
 		}
+	}
+}
+
+func TestATransactionCannotCreateAPoolOfAddresses(t *testing.T) {
+	s, b := newService(1, Config{})
+	b.store.RaiseLevel(session.CheckedValuesLevel)
+	w := dial(s)
+	sendLines(w, "MULTI; POOL.CREATE {t}p 1 9; EXEC; MULTI; DEL {t}p; POOL.CREATE {t}q 10.0.0.1 10.0.0.9; EXEC; EXISTS {t}p; EXISTS {t}q")
+	w.serve(b)
+	if got := strings.Join(show(w.read()), " "); !regexp.MustCompile(`OK\] .*-ERR a pool of addresses.*-EXECABORT.* 1 0$`).MatchString(got) {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestAPoolThatIsDeletedByAnotherIsNotCreatedAgainUnchecked(t *testing.T) {
+	s, b := newService(1, Config{CountStrays: func([]session.PoolRange, func(int, error)) { t.Error("it has asked, so the race was not forced") }})
+	b.store.RaiseLevel(session.CheckedValuesLevel)
+	deleter, creator := dial(s), dial(s)
+	sendLines(creator, "POOL.CREATE p 1 9")
+	creator.serve(b)
+	creator.read()
+	sendLines(deleter, "DEL p")
+	sendLines(creator, "POOL.CREATE p 10.0.0.1 10.0.0.9")
+	deleter.serve(b)
+	creator.serve(b)
+	if got := string(creator.read()); !strings.HasPrefix(got, "-ERR the pool was deleted") || b.store.Len() != 0 {
+		t.Errorf("got %q, and there are %d keys", got, b.store.Len())
 	}
 }
 

@@ -142,6 +142,8 @@ func (c *Conn) prepare(q *queued, call, own *resp.Call) (hashSlot int) {
 		c.transaction.badDate = cmp.Or(c.transaction.badDate, c.service.judgeDate(own))
 		if !c.confine(cmd, own) {
 			call.Fail(own.Failure)
+		} else if own.Failure == "" && c.service.needsRangeCheck(&own.Op) {
+			call.Fail("ERR a pool of addresses cannot be created in a transaction")
 		}
 	case cmd.rules&stateless != 0:
 		c.transaction.diverted = &q.reply
@@ -236,9 +238,6 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 			return result
 		}
 	}
-	if c.holdForRanges(t.newPools()...) {
-		return postponed
-	}
 	admission := c.admit(exec, weight)
 	if s.sampling.Load() > 0 {
 		c.sampleTransaction(admission)
@@ -249,7 +248,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
 	// So it is with a bad ID or token, whose refusal each then gets.
-	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t), c.judgePlaces(t), s.guardIDs(t, &guard), t.badDate, c.judgeRanges())
+	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t), c.judgePlaces(t), s.guardIDs(t, &guard), t.badDate)
 	perform, writes, recalls := refusal == "", 0, 0
 	for _, q := range t.queue {
 		if q.call != nil && q.call.Op.Kind.Writes() {

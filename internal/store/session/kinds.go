@@ -73,7 +73,7 @@ func init() {
 		NoteRecoveries: {perform: (*Store).noteRecoveries, level: RecoveriesLevel},
 		RevokeMany:     {perform: (*Store).revokeMany, level: RecoveriesLevel},
 
-		CreatePool:   {perform: (*Store).createPool, check: (*Op).checkCreatePool, level: PoolsLevel, subject: oneKey, traits: adds},
+		CreatePool:   {perform: (*Store).createPool, check: (*Op).checkCreatePool, level: PoolsLevel, levelOf: (*Op).levelOfCreatePool, subject: oneKey, traits: adds},
 		TakeFromPool: {perform: (*Store).takeFromPool, check: (*Op).checkTake, level: PoolsLevel, subject: oneKey, traits: adds},
 		CountStrays:  {perform: (*Store).countStrays, subject: anchor, weight: byPage},
 		ReadPool:     {perform: (*Store).readPool, subject: oneKey},

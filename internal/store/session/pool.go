@@ -24,7 +24,7 @@ const CheckedValuesLevel = EighthLevel
 
 // The ops on a pool.
 const (
-	CreatePool   Kind = 55 // Key ID, Value from DefinePool. It succeeds, and changes nothing, if that very pool exists
+	CreatePool   Kind = 55 // Key ID, Value from DefinePool. It succeeds, and changes nothing, if that very pool exists. See IfPresent
 	TakeFromPool Kind = 56 // Key ID Value (the session's key) -> as Resolve, with no Version if no value is free
 	ReadPool     Kind = 95 // Key -> Cursor (its size) N (how many are free)
 )
@@ -85,7 +85,9 @@ func (op *Op) checkTake() error {
 
 func (s *Store) createPool(op *Op, res *Result) Status {
 	e := s.lookUpForWrite(op.Key)
-	if !e.found {
+	if !e.found && op.onlyConfirmsPool() {
+		return NotFound
+	} else if !e.found {
 		e.typ, e.value = Pool, op.Value
 		return s.save(&e, res)
 	}

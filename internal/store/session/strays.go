@@ -9,7 +9,8 @@ import (
 // its strays, and it can gain no more. A new pool would give them out again, so a leader asks every group for them before it creates one.
 // Only addresses count, since numbers of different kinds share their ranges.
 
-// CountStrays counts those of other pools in a range: Key (the new pool) Value (from DefinePool) -> N.
+// CountStrays counts those in a range: Key (the new pool) Value (from DefinePool) -> N.
+// It leaves out those whose aliases the new pool would share, since it gives out none that is reserved.
 const CountStrays Kind = 97
 
 // A PoolRange has the arguments of POOL.STRAYS.
@@ -21,6 +22,17 @@ func (op *Op) PoolRange() (_ PoolRange, isOfAddresses bool) {
 	return PoolRange{slices.Clone(op.Key), d.form.appendValue(nil, d.first), d.form.appendValue(nil, d.last)}, d.form.family != integers
 }
 
+// onlyConfirmsPool reports whether a leader has let a CreatePool in without that check, because its pool existed.
+// One attempt at a command may have the flag, and the next not.
+func (op *Op) onlyConfirmsPool() bool { return op.Kind == CreatePool && op.Flags&IfPresent != 0 }
+
+func (op *Op) levelOfCreatePool() int {
+	if op.onlyConfirmsPool() {
+		return CheckedValuesLevel
+	}
+	return PoolsLevel
+}
+
 func (s *Store) countStrays(op *Op, res *Result) Status {
 	if s.level < CheckedValuesLevel || !isDefinition(op.Value) {
 		return OK
@@ -29,12 +41,13 @@ func (s *Store) countStrays(op *Op, res *Result) Status {
 	s.reservations.tally.pools.spaces.Scan(func(space PoolSpace, values *poolValues) bool {
 		form, pool := space.form(), poolOfStem([]byte(space[stemOffset:]))
 		first, last, overlaps := wanted.overlapIn(form)
-		if !overlaps || form.family == integers || string(pool) == string(op.Key) {
+		isNamesake := string(pool) == string(op.Key) // which is gone by the time that the new one is created
+		if !overlaps || form.family == integers || isNamesake && form == wanted.form {
 			return true
 		}
 		res.N += int64(values.reserved.between(first, last))
 		_, d, status := s.findPool(pool)
-		if first, last := max(d.first, first), min(d.last, last); status == OK && d.form == form && first <= last {
+		if first, last := max(d.first, first), min(d.last, last); status == OK && !isNamesake && d.form == form && first <= last {
 			res.N -= int64(values.reserved.between(first, last))
 		}
 		return true

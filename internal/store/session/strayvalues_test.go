@@ -95,3 +95,28 @@ func TestStraysAreCountedWhateverTheLengthOfTheirPrefixes(t *testing.T) {
 		}
 	}
 }
+
+func TestAPoolsOwnStraysCountIfItsPrefixesGetAnotherLength(t *testing.T) {
+	s := withPool(t, "p", "1::/64", "1:0:0:3::/64", 0)
+	s.RaiseLevel(CheckedValuesLevel)
+	take(s, "p", key(0))
+	for range 2 { // with the old pool, and then without
+		for prefix, want := range map[string]int64{"1::/64": 0, "1::/56": 1, "1::5/128": 1, "2::/56": 0} {
+			wanted, _ := DefinePool([]byte(prefix), []byte(prefix), 0)
+			if got := do(s, Op{Kind: CountStrays, Key: []byte("p"), Value: wanted}).N; got != want {
+				t.Errorf("%s has %d strays, want %d", prefix, got, want)
+			}
+		}
+		do(s, Op{Kind: Remove, Keys: [][]byte{[]byte("p")}})
+	}
+}
+
+func TestACreateThatOnlyConfirmsItsPoolIsARepeatOfOneThatMadeIt(t *testing.T) {
+	s := withPool(t, "other", "1", "2", 0)
+	s.RaiseLevel(CheckedValuesLevel)
+	wanted, _ := DefinePool([]byte("10.0.0.1"), []byte("10.0.0.9"), 0)
+	expectStatus(t, s, &Op{Kind: CreatePool, Key: []byte("p"), Value: wanted, ID: []byte("id")}, OK)
+	do(s, Op{Kind: Remove, Keys: [][]byte{[]byte("p")}})
+	expectStatus(t, s, &Op{Kind: CreatePool, Flags: IfPresent, Key: []byte("p"), Value: wanted, ID: []byte("id")}, OK)
+	expectStatus(t, s, &Op{Kind: CreatePool, Flags: IfPresent, Key: []byte("p"), Value: wanted}, NotFound)
+}

@@ -57,7 +57,9 @@ func (e Encoder) poolFailed(res *session.Result) bool {
 }
 
 func replyPoolCreated(e Encoder, res *session.Result, _ *Progress) {
-	if !e.poolFailed(res) {
+	if res.Status == session.NotFound {
+		e.Fail("ERR the pool was deleted just before this command, which has created none: send it again, with a new ID if it has one")
+	} else if !e.poolFailed(res) {
 		e.Simple("OK")
 	}
 }
