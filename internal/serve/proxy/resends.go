@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 	"sync"
@@ -52,31 +53,41 @@ func (cmd *command) printOf(args [][]byte) fingerprint {
 	return fingerprint(hash | 1)
 }
 
-// then returns a transaction's fingerprint after one more command.
-func (all fingerprint) then(one fingerprint) fingerprint {
-	if one == 0 {
-		return all
+// A digest stands for all the commands of a transaction so far, since any of them can tell it from another.
+type digest struct {
+	hash        uint64
+	countsTwice bool
+}
+
+func (d *digest) add(cmd *command, words [][]byte) {
+	d.hash = xxh3.HashSeed(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), uint64(cmd.printOf(words[1:]))), d.hash)
+	d.countsTwice = d.countsTwice || cmd.countsTwice && !cmd.hasID(words)
+}
+
+func (d digest) fingerprint() fingerprint {
+	if !d.countsTwice {
+		return 0
 	}
-	return (all*31+one)<<1 | 1
+	return fingerprint(d.hash | 1)
 }
 
 // A printer finds the fingerprints of commands that have not started, supposing one database.
 type printer struct {
 	inTransaction bool
-	transaction   fingerprint
+	transaction   digest
 }
 
 // take returns the fingerprint of what a command would start.
 func (p *printer) take(cmd *command, words [][]byte) (print fingerprint) {
 	switch {
 	case cmd.Name == "MULTI":
-		*p = printer{inTransaction: true}
+		p.inTransaction = true
 	case cmd.Name == "EXEC":
-		print, *p = p.transaction, printer{}
+		print, *p = p.transaction.fingerprint(), printer{}
 	case cmd.Name == "DISCARD":
 		*p = printer{}
-	case p.inTransaction:
-		p.transaction = p.transaction.then(cmd.fingerprint(words))
+	case p.inTransaction && cmd.rules&neverQueued == 0:
+		p.transaction.add(cmd, words)
 	default:
 		print = cmd.fingerprint(words)
 	}

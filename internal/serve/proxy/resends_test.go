@@ -46,6 +46,21 @@ func TestAResendIsRefusedOnceForEachWriteThatWasGivenUp(t *testing.T) {
 	}
 }
 
+func TestATransactionThatDiffersInAnyCommandDoesNotTakeAResendsError(t *testing.T) {
+	for _, verb := range []string{"DEL", "GET"} {
+		play(t, Config{}, func(s *stage) {
+			of := func(who string) []string { return []string{"MULTI", verb + " {n}" + who, "INCR n", "EXEC"} }
+			s.giveUpOn(of("a")...)
+			honest, resender := s.connect(), s.connect()
+			honest.send(of("b")...)
+			time.Sleep(readAheadAfter)
+			resender.send(of("a")...)
+			time.Sleep(readAheadAfter)
+			resender.expect("+OK", "+QUEUED", "+QUEUED", "-ERR RESENT...")
+		})
+	}
+}
+
 func TestAResendAfterAShortTimeoutIsRefused(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		gone, p := s.connect(), s.connect()

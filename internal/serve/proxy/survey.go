@@ -36,7 +36,7 @@ func (c *conn) nextCommand(limit int) ([][]byte, error) {
 	s.from, s.framer, s.transaction = c.input.taken, c.input.framer, s.transaction[:0]
 	s.printer = printer{}
 	if t := c.transaction; t != nil {
-		s.printer = printer{true, t.print}
+		s.printer = printer{true, t.digest}
 	}
 	if t := c.transaction; t != nil && t.keys > 0 {
 		s.transaction = append(s.transaction, t.hashSlot)
@@ -73,7 +73,7 @@ func (c *conn) surveyInput() (prints []fingerprint) {
 	printers := slices.Repeat([]printer{s.printer}, len(prefixes))
 	for cmd, words := range c.server.commandsIn(s.framer, append([]piece{{bytes: c.input.buf[s.from:]}}, ahead...)) {
 		writes := cmd.alwaysWrites()
-		if !cmd.Takes(len(words)) || !writes && cmd.rules&neverQueued == 0 {
+		if !cmd.Takes(len(words)) || !writes && cmd.rules&neverQueued == 0 && !printers[0].inTransaction {
 			continue
 		}
 		s.unstarted.subscribes = s.unstarted.subscribes || cmd.rules&changesConsumer != 0

@@ -17,7 +17,7 @@ type transaction struct {
 	keys     int
 	hashSlot int // of every key
 	lastKey  []byte
-	print    fingerprint
+	digest   digest
 	bytes    int64 // that the outbox counts for it
 	// failure, if set, is the reply that EXEC will get. The commands are then dropped.
 	failure string
@@ -85,7 +85,7 @@ func (c *conn) enqueue(cmd *command, words [][]byte) {
 	}
 	if t.failure == "" {
 		t.commands, t.words, t.bytes = append(t.commands, cmd), append(t.words, words), t.bytes+size
-		t.print = t.print.then(cmd.fingerprint(words))
+		t.digest.add(cmd, words)
 		c.out.hold(size)
 	}
 	c.reply(queued)
@@ -120,7 +120,7 @@ func (c *conn) exec([][]byte) []byte {
 	}
 	c.start(request{
 		command: c.server.commands["EXEC"], hashSlots: []int{t.hashSlot}, keys: t.keys, bytes: t.bytes, writes: t.writes(),
-		routes: [][]byte{t.lastKey}, parts: t.words, print: t.print,
+		routes: [][]byte{t.lastKey}, parts: t.words, print: t.digest.fingerprint(),
 		perform: func(ctx context.Context) []byte { return c.conclude(t.send(ctx, c, resp3)) },
 	})
 	return nil
