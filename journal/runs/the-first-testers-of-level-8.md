@@ -23,17 +23,17 @@ The one of clones in a take-over plans again, since a confirmation is good once.
 ## Leads
 All are from reading, unless they name a run.
 
-- With both records in doubt, `chooseSet` uses one tail, which may be the shorter.
+- With both records in doubt, `chooseSet` uses one tail, which may be the shorter. That is [fixed](../bugs/a-recover-took-one-tail-of-two.md).
 - A host that is paused during `site return` may lead without waiting for the second zone. In one run it had the new files, and waited, within a quarter of a second of waking. `status` failed until then.
 - With three voters in the first zone, one in the second and one in a third, the last counts as the first zone's in a roll call. That is [fixed](../bugs/no-take-over-on-the-way-to-three-zones.md).
 - A keeper of heirs may set true files aside on the word of an era that was given up.
-- A salvage at level 8 closes the way back to release 7 with no warning, and some unused files get no "Not used" line.
+- A salvage at level 8 closes the way back to release 7 with no warning, and some unused files get no "Not used" line. Both are [fixed](../bugs/a-salvage-into-a-half-restored-log-was-dropped.md).
 - A used code may work again in another operator's folder. On Kubernetes [it does](../bugs/an-old-confirmation-worked-again.md#what-is-left).
-- A salvage into a snapshot that was taken in mid-restore discards sessions. A repair of aliases misses a group that is added meanwhile.
+- A salvage into a snapshot that was taken in mid-restore discards sessions. A repair of aliases misses a group that is added meanwhile. [The first](../bugs/a-salvage-into-a-half-restored-log-was-dropped.md) and [the second](../bugs/a-repair-of-aliases-missed-an-added-group.md) are fixed.
 - Each gateway walks the whole store every 10 s. With 34 KB records on one full core it missed 931 notices of 6,000, where release 7 missed 89 (one run each).
 - A write with its own `ID` and a `RESERVE` in its own hash slot skips the proxy's search for losses.
 - After a refused `WATCH`, redis-py's next transaction gets `WatchError` (seen twice).
 - Seed 7118 of `TestRandomInTwoSites` waits for ever for a witness's voters in the first zone. That is the documented wait for `recover`, which the simulated operator [now knows](../changed-tests/the-simulated-operator-ends-a-wait-for-the-first-zone.md). 599 other fresh seeds of four scenarios passed.
 - `TestAFencedGroupOutwaitsAPauseOfFortySeconds` no longer catches the mutant "the first to wake ends a fenced survey", as it did at `07abe896`.
 - `tools/promises` has not been run in full against the new errors, and its list still has the old wording for timers, quarantines, take-overs and split reads.
-- `canVerify` and `AwaitsBuild` in `operate/rescue` serve only peers below the floor.
+- `canVerify` and `AwaitsBuild` in `operate/rescue` serve only peers below the floor. The first has been deleted. The second is still needed, for a copy of level 8 and a voter of release 7.

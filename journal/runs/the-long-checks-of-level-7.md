@@ -18,7 +18,7 @@ Batches that were stopped unfinished are not counted, and those tend to be the s
 |---|---|---|
 | 553002171 | `TestRandom`, with a data group | the product: a refused copy was admitted once the process that it copied had been named, seated and killed. That broke promise 3, and lost nothing. Fixed in `17ce9f75` |
 | 553002484 | `TestRandomMoves` | the product: [an emptied group latched between a shrink's closes](../bugs/a-group-that-restarts-between-a-shrinks-closes-latches.md), which was then a known issue |
-| 553001979 | `TestRandomMovesInTwoSites` | by its timing, the simulated operator. It asked for a plan every 21 s, a voter whose scans took 17 s spent 344 s on its inputs, and so stayed out while the other four served. Not mended |
+| 553001979 | `TestRandomMovesInTwoSites` | by its timing, the simulated operator. It asked for a plan every 21 s, a voter whose scans took 17 s spent 344 s on its inputs, and so stayed out while the other four served. [Since fixed](../bugs/plans-kept-a-slow-voter-out.md) |
 
 Seeds 902300 to 902600 of `TestRandomWithHeirs` pass at `43f097e1`.
 

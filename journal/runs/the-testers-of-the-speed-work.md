@@ -10,8 +10,8 @@ Four testers (models) had 15 to 35 minutes each, on a few crowded cores, with re
 | the proxy, pools and zones, at 55049358 | 73,000 reads behind hung-up fences |
 
 ## Leads that nobody has followed
-- `status` said that a group was serving 25 s into an outage of full disks, in two runs of four. It did call the voters stalled.
-- A mass delete during a checkpoint shrinks the room in `Overruns`, and could stop writes. From reading.
+- `status` said that a group was serving 25 s into an outage of full disks, in two runs of four. It did call the voters stalled. A cause is [fixed](../bugs/a-stalled-voter-said-that-it-served.md).
+- A mass delete during a checkpoint shrinks the room in `Overruns`, and could stop writes. From reading. That is [fixed](../bugs/a-mass-delete-shrank-a-checkpoints-room.md).
 - Small emergency calls in a flood take about 43 ms, where they took 20. One storm in five had an emergency p99 of 86 ms.
 - 1,000 simultaneous `SET`s of 500 KB reset up to 88 connections.
 - A chore that arrives during a lone client's round still makes that client wait one interval. From reading.
