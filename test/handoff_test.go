@@ -63,8 +63,7 @@ func TestAFrozenVoterThatWasReplacedIsRefusedOnWaking(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	old := g.Leader(g.voters...)
 	old.Pause()
-	g.start(g.Beside(old.Place).On(old.Backup()))
-	g.Patience += time.Minute // for which the copy waits
+	g.Supplant(g.start(g.Beside(old.Place).On(old.Backup())))
 	g.expectWhole()
 
 	old.Resume()

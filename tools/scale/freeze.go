@@ -83,8 +83,9 @@ func (c freezeCommand) freeze(h *host, old *rig.Process, w *recorder.Recorder, l
 	inFlight.Go(func() { writes.Write(h.Ctx) })
 	time.Sleep(10 * time.Millisecond) // a few rounds, so that the writes are at every stage
 	old.Pause()
-	place := h.moved(old.Place).On(h.Copy(old.Data))                                               // only now, since a copy of a large disk that is in use is torn
-	h.awaitReady([]*rig.Process{h.startHeir(old, place)}, began, max(c.For, patience)+time.Minute) // it waits so long for a paused voter
+	place := h.moved(old.Place).On(h.Copy(old.Data)) // only now, since a copy of a large disk that is in use is torn
+	// The copy waits for a minute, since the old leader is only paused.
+	h.awaitReady([]*rig.Process{h.startHeir(old, place)}, began, max(c.For, patience)+time.Minute)
 	ban := record.Ban{To: oldAddr.String(), Span: record.Span{From: log.Now()}, Promise: record.OnePerSlot, Why: "it had been superseded", Retired: true}
 	fmt.Printf("%d writes are in flight\n", set.MoveOn(h.Ctx))
 	inFlight.Go(func() { reads.Read(h.Ctx) })

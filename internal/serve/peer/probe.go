@@ -52,12 +52,15 @@ func (t *Transport) Knock(p roster.Process) {
 	})
 }
 
+// accepts tries twice, each time for half of its patience, so that one stall of this process does not pass for silence.
 func (t *Transport) accepts(hostPort string, patience time.Duration) bool {
-	socket, err := loop.Dial(t.cfg.Names, hostPort, patience)
-	if err == nil {
-		socket.Close()
+	for range 2 {
+		if socket, err := loop.Dial(t.cfg.Names, hostPort, patience/2); err == nil {
+			socket.Close()
+			return true
+		}
 	}
-	return err == nil
+	return false
 }
 
 // Locate finds out whether p's name leads to it and, if not, whether its bound
