@@ -13,4 +13,4 @@
 **What might.** An era is founded only once every promiser has been rechecked. If each stored that before it answered, a disk with a promise and no recheck would show that nothing was founded.
 That was not built. It adds a sync to every roll call, and a field that release 7 never writes, so its absence proves nothing in a mixed fleet. It also rests on one disk that may itself have been restored, and needs a model. A mistake would lose writes, to spare an operator one command in a layout that must be asked for by name.
 
-**Test.** None.
+**Test.** `TestOpenBugASecondPowerCutEarlyInARollCallLatchesSharedHosts`.

@@ -5,7 +5,7 @@ A copy [now waits for a minute](../bugs/a-copy-displaces-a-paused-voter.md) besi
 | test | change |
 |---|---|
 | `tools/scale freeze` | It waits a minute longer, and still uses no operator |
-| `TestAFrozenVoterThatWasReplacedIsRefusedOnWaking`, the drills `pause` (at the claim) and `pods`, `TestASupersededProcessUnderTheLeadersNameKeepsNobodyOut`, and the faults of `test/programs` | An operator names the copy, so that the handoff still ends within the pause |
+| `TestAFrozenVoterThatWasReplacedIsRefusedOnWaking`, the drills `pause` (at the claim) and `pods`, `TestASupersededProcessUnderTheLeadersNameKeepsNobodyOut`, and the faults of `test/programs` and `test/udsf` | An operator names the copy, so that the handoff still ends within the pause |
 | the outside check's copies of paused voters, and `pause-40s-three-leaders` | The same, but the copy is first banned for 3 s, which is a new demand |
 | `TestACopyOfASilentVoterBecomesReady` | The original is cut off, and not paused |
 

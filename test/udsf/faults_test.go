@@ -90,6 +90,7 @@ func TestThePromisesHoldThroughFaults(t *testing.T) {
 		leader = f.Leader(group...)
 		leader.Pause()
 		clone := f.Start(f.Beside(leader.Place).On(leader.Backup()))
+		f.Supplant(clone)
 		f.AwaitReady(clone)
 		leader.Resume()
 		progress()
