@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"testing"
 	"time"
 )
@@ -84,5 +85,40 @@ func TestEmergencyCallsMakeASlowSpellRefuseNothing(t *testing.T) {
 		if got := all(crowd); refused > 0 || got.longest > 10*ms || s.service.load.isSteered() {
 			t.Errorf("%+v: it refused %d, and then had %v", spell, refused, got)
 		}
+	}
+}
+
+// takeOver has the voter begin to lead, with what its clients have gathered meanwhile.
+func (s *storm) takeOver(gap time.Duration) {
+	s.backend.follows = true
+	s.advance(gap)
+	s.service.endTurns(s.backend.Now(), 0)
+	s.backend.follows = false
+	for _, src := range s.sources {
+		gathered := src.rate * int(gap/ms)
+		src.in, src.sent = append(src.in, bytes.Repeat(src.command, gathered)...), append(src.sent, make([]time.Duration, gathered)...)
+	}
+}
+
+func TestANewLeaderWorksOffTheBacklogOfItsElection(t *testing.T) {
+	s := newStorm(t, 3*ms)
+	crowd := s.crowd(capacity * 8 / 10)
+	for _, src := range crowd {
+		src.command = frame("SET", "k", megabyte[:8000])
+	}
+	s.takeOver(350 * ms)
+	s.run(2200 * ms)
+	if got := all(crowd); got.refused > 0 || len(crowd[0].sent) > 10 {
+		t.Errorf("the clients had %v, and %d calls of the first still wait", got, len(crowd[0].sent))
+	}
+}
+
+func TestAnElectionDoesNotExcuseAStormForLong(t *testing.T) {
+	s := newStorm(t, 3*ms)
+	s.crowd(capacity * 3 / 2)
+	s.takeOver(100 * ms)
+	s.run(2200 * ms)
+	if !s.service.Stats().Overloaded {
+		t.Error("it is not overloaded")
 	}
 }
