@@ -1,6 +1,6 @@
 # TLS clients keep a small group down after a failover
 
-**Found by** an independent tester (a model). **It is only partly fixed.**
+**Found by** an independent tester (a model).
 
 **How it showed.** Two groups on two cores had 1,500 Go clients. After one leader was killed, three quarters of all calls failed for as long as the load lasted, and the clients dialled 1,700 times a second.
 
@@ -18,11 +18,22 @@ The tester's script passed with the old client too, on the machine that we had. 
 | two cores, 3,200 clients | 14 to 15% of calls failed for four seconds | none failed |
 | one core for all twenty processes, 2,000 clients | 80 to 97% failed throughout, even before the kill | none failed until about the kill. Then 78 to 88% did, and 24 to 78% in a second run, to the end |
 
-**What is left** is the second loop. The last of those runs had seven changes of leader in 21 s: five elections, the kill's among them, and two handovers to a voter that seemed quicker.
-A leader could refrain from such a handover while it has a queue of handshakes, or limit their share of its processors. Neither was built.
+**Fix,** of the second. A leader counts its TLS clients, with those in a handshake. If its machine is saturated, and their handshakes would take a successor over a second there, three things change.
+It does not ask its followers to be quick to suspect it. It does not return to the preferred voter. And it leaves for speed only to a machine that is not saturated, or because of a very slow disk.
+
+These runs had one core for all twenty processes, and 2,000 clients. Other programs used that core too.
+
+| | before | after |
+|---|---|---|
+| calls that failed from 20 to 35 s after the kill | 44% | none |
+| changes of leader under load, with the kill's | 17 | 1 |
+| when failures ended | never | 20 s after the kill |
+
+In the 10 s after the kill, 40 to 47% still fail. The handshakes need about two seconds of a core, of which the new leader gets a small share.
+Limiting the handshakes' share of the processors was not built. They are already computed one at a time, so that would only lengthen those 10 s.
 
 **What was rejected.** Never taking a detour after a connection has been accepted: a proxy in front of the client accepts every connection.
 
-**Cost.** Behind such a proxy, a client that is cut off from its leader waits two seconds longer.
+**Cost.** Behind such a proxy, a client that is cut off from its leader waits two seconds longer. A leader that falls silent in that state is replaced after 450 ms, where it took up to 140.
 
-**Tests.** `client.TestALeaderThatAcceptsAConnectionHasLongerBeforeADetour`. The tester's script stays among the open bugs.
+**Tests.** `client.TestALeaderThatAcceptsAConnectionHasLongerBeforeADetour`. `sim.TestALeaderOfManyTLSClientsOnFullMachinesIsSlowToLeave` has the second loop.

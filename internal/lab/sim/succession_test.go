@@ -126,3 +126,36 @@ func TestLeadershipStaysAwayFromAVoterThatKeepsStalling(t *testing.T) {
 		w.Require("it leads again once they are over", w.Within(w.Timing.Avoid+2*w.Timing.Settle, a.leads))
 	})
 }
+
+// Each change of leader costs every client a handshake, which takes seconds on a full machine.
+func TestALeaderOfManyTLSClientsOnFullMachinesIsSlowToLeave(t *testing.T) {
+	swamped := pace.Load{Machine: 1, Own: 0.15, Room: 0.3, TLSClients: 2000}
+	onFullMachines := func(w *World, length time.Duration) (five []*Process) {
+		a, b, c, d, e := busy(w, length)
+		five = []*Process{a, b, c, d, e}
+		each(five, func(p *Process) { p.Load = swamped })
+		w.Run(second)
+		return five
+	}
+	variant(t, "it stalls", func(w *World) {
+		a := onFullMachines(w, 5*second)[0]
+		before := elections(w)
+		a.Pause()
+		w.Run(2 * w.Timing.Suspect)
+		a.Resume()
+		w.Throughout(second, "nobody is elected", func() bool { return elections(w) == before })
+	})
+	variant(t, "another is preferred", func(w *World) {
+		five := onFullMachines(w, 45*second)
+		restart(&five[0])
+		seated(w, five[0])
+		w.Throughout(2*w.Timing.Settle, "leadership does not return", func() bool { return !five[0].leads() })
+		each(five, func(p *Process) { p.Load = pace.Load{} })
+		w.Require("it does once there is room", w.Within(2*w.Timing.Settle, five[0].leads))
+	})
+	variant(t, "one machine has room", func(w *World) {
+		five := onFullMachines(w, 10*second)
+		five[0].lag, five[3].Load = 10*ms, pace.Load{Machine: 0.1, Room: 7}
+		w.Require("it leaves for that machine", w.Within(8*second, five[3].leads))
+	})
+}

@@ -55,7 +55,9 @@ func (s *server) serveClients(ln net.Listener) {
 	loop.Accept(ln, maxHandshakes, s.log, func(nc *loop.Socket) {
 		conn, isStranger := net.Conn(nc), !s.owners.Made(nc)
 		if s.needTLS {
+			s.handshakes.Add(1)
 			conn = secure(nc, config)
+			s.handshakes.Add(-1)
 			if conn == nil {
 				return
 			}
@@ -72,6 +74,14 @@ func (s *server) serveClients(ln net.Listener) {
 			nc.Close()
 		}
 	})
+}
+
+// tlsClients runs on the loop.
+func (s *server) tlsClients() int {
+	if !s.needTLS || s.isWitness() {
+		return 0
+	}
+	return s.clients.Len() + int(s.handshakes.Load())
 }
 
 // secure does a client's TLS handshake. If that fails it closes nc and returns nil.

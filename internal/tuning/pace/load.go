@@ -16,6 +16,8 @@ type Load struct {
 	Room float64
 	// Stolen is the share that a virtual machine's host withholds of the time for which its processors want to run.
 	Stolen float64
+	// TLSClients is how many are connected to this process, or are in their handshakes.
+	TLSClients int
 }
 
 // Toward returns the load after a measurement of some time. Rounds follow the load and also cause it, so quick whole steps would oscillate.
@@ -25,7 +27,7 @@ func (l Load) Toward(measured Load, over time.Duration) Load {
 	toward := func(from, to float64) float64 { return from + step*(to-from) }
 	return Load{
 		Machine: toward(l.Machine, min(max(measured.Machine, 0), 1)), Own: measured.Own,
-		Room: toward(cmp.Or(l.Room, measured.Room), measured.Room), Stolen: toward(l.Stolen, measured.Stolen),
+		Room: toward(cmp.Or(l.Room, measured.Room), measured.Room), Stolen: toward(l.Stolen, measured.Stolen), TLSClients: measured.TLSClients,
 	}
 }
 
@@ -37,3 +39,10 @@ func (l Load) HasRoom() bool { return l.Machine < 0.5 }
 
 // Saturated reports whether a thread that wakes is unlikely to find an idle processor.
 func (l Load) Saturated() bool { return l.Machine >= 0.9 }
+
+// WouldSwampSuccessor reports whether a new leader on such a machine would need over a second for the handshakes of this one's clients.
+// It would seem slow or dead meanwhile, and be replaced in turn.
+func (l Load) WouldSwampSuccessor() bool {
+	const handshakesPerSecond, leastRoom = 1000, 0.25
+	return l.Saturated() && float64(l.TLSClients) > handshakesPerSecond*max(l.Room, leastRoom)
+}

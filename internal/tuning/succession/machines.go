@@ -60,6 +60,10 @@ func (t *machineTable) reported(a, b int) bool {
 // isLight reports whether the work would not delay a slot's pings. It would from a third of a processor, since one thread does most of it.
 func (t *machineTable) isLight(slot int) bool { return bursts*t.work+float64(t.busy[slot])/100 < 1 }
 
+func (t *machineTable) isSaturated(slot int) bool {
+	return pace.Load{Machine: float64(t.busy[slot]) / 100}.Saturated()
+}
+
 // quicker reports whether another machine would do the leader's work much faster, at its worst moment and the leader's best.
 func (t *machineTable) quicker(other, leader int) bool {
 	return t.reported(other, leader) && t.worst(other) > quickerBy*t.best(leader)

@@ -149,6 +149,9 @@ func (s *Succession) yieldToPreferred(healthy []roster.Incarnation, leader Stand
 // isWorthReturning reports whether to return to a slot that is preferred to this one. A busy leader's handover
 // delays many calls, and only the first choices are spread over the hosts. So it goes to that one, or home.
 func (s *Succession) isWorthReturning(slot int) bool {
+	if s.Load.WouldSwampSuccessor() {
+		return false
+	}
 	return !isHeavy(s.Load.Own) || slot == s.Preference.Order[0] || s.Preference.AtHome[slot] && !s.Preference.AtHome[s.Me.Slot]
 }
 
@@ -247,6 +250,8 @@ func (s *Succession) muchFasterVoter() (faster roster.Incarnation, found bool) {
 func (s *Succession) losesTo(slot int) bool {
 	table, me, detour := &s.Pinger.table, s.Me.Slot, s.detour(s.Me.Slot, slot)
 	switch {
+	case s.Load.WouldSwampSuccessor() && table.machines.isSaturated(slot):
+		return table.SyncsTooSlowly(me) && table.SyncsSlower(me, slot, s.leeway(slot)+detour)
 	case table.machines.isLight(slot):
 		return table.Slower(me, slot, s.leeway(slot)+detour)
 	case table.machines.quicker(slot, me):

@@ -48,7 +48,7 @@ func (h *Heartbeat) RoundBegan(interval time.Duration) {
 }
 
 // Weigh is called in each turn, with whether a heavy round is under way. That may take long to answer, so the followers must not be quick
-// to suspect, until it has ended and a little longer again has passed for its replies.
+// to suspect, until it has ended and a little longer again has passed for its replies. Nor must they be if an election would cost far more than their wait.
 func (h *Heartbeat) Weigh(heavy bool) {
 	h.turnAt = h.Now
 	switch {
@@ -57,7 +57,7 @@ func (h *Heartbeat) Weigh(heavy bool) {
 	case h.heavyAt != 0:
 		h.heavyAt, h.heavyUntil = 0, h.Now+min(h.Now-h.heavyAt, h.Timing.Idle)+h.Timing.Pulse
 	}
-	h.Busy = h.beatAt < h.busyUntil && !heavy && h.Now >= h.heavyUntil
+	h.Busy = h.beatAt < h.busyUntil && !heavy && h.Now >= h.heavyUntil && !h.Load.WouldSwampSuccessor()
 }
 
 func (h *Heartbeat) quiet() bool { return h.Now-h.workedAt >= h.Timing.Idle }
