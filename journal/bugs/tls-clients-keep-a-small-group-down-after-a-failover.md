@@ -1,6 +1,6 @@
 # TLS clients keep a small group down after a failover
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). **It is only partly fixed.**
 
 **How it showed.** Two groups on two cores had 1,500 Go clients. After one leader was killed, three quarters of all calls failed for as long as the load lasted, and the clients dialled 1,700 times a second.
 
@@ -23,17 +23,18 @@ It does not ask its followers to be quick to suspect it. It does not return to t
 
 These runs had one core for all twenty processes, and 2,000 clients. Other programs used that core too.
 
-| | before | after |
+| calls that failed from 20 to 35 s after the kill | before | after |
 |---|---|---|
-| calls that failed from 20 to 35 s after the kill | 44% | none |
-| changes of leader under load, with the kill's | 17 | 1 |
-| when failures ended | never | 20 s after the kill |
+| first pair | 44%, with 17 changes of leader under load | none, with only the kill's |
+| second pair, beside a test suite that came and went | none | 16%, in a spell of 10 s that began 23 s after the kill |
 
-In the 10 s after the kill, 40 to 47% still fail. The handshakes need about two seconds of a core, of which the new leader gets a small share.
+So the gain is likely, and not proved. The second pair's logs were not kept. The tester's own form of the script passed before this change.
+
+**What is left.** In the 10 s after a change of leader, up to 47% still fail. The handshakes need about two seconds of a core, of which the new leader gets a small share.
 Limiting the handshakes' share of the processors was not built. They are already computed one at a time, so that would only lengthen those 10 s.
 
 **What was rejected.** Never taking a detour after a connection has been accepted: a proxy in front of the client accepts every connection.
 
 **Cost.** Behind such a proxy, a client that is cut off from its leader waits two seconds longer. A leader that falls silent in that state is replaced after 450 ms, where it took up to 140.
 
-**Tests.** `client.TestALeaderThatAcceptsAConnectionHasLongerBeforeADetour`. `sim.TestALeaderOfManyTLSClientsOnFullMachinesIsSlowToLeave` has the second loop.
+**Tests.** `client.TestALeaderThatAcceptsAConnectionHasLongerBeforeADetour`. `sim.TestALeaderOfManyTLSClientsOnFullMachinesIsSlowToLeave` has the second loop. The tester's script stays among the open bugs.
