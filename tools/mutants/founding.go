@@ -82,7 +82,7 @@ var foundingMutants = []mutant{
 		{"protocol/voter/transitions.go", "v.dir.StopLoading()", "v.dir.ForgetReading()"},
 	}},
 	{"founding: superseded storage is seated", "TestASlotOnSupersededStorageIsLeftAbsentAndRefused", []edit{
-		{"protocol/evidence/witnessed.go", "&& c.Condition.MaySucceed()", ""},
+		{"protocol/evidence/witnessed.go", "c.Condition.MaySucceed() && c.awaited", "c.awaited"},
 	}},
 	{"founding: an absent slot loses its seal", "TestAThirdVoterRestartsWhileTwoAreDark", []edit{
 		{"protocol/roster/absent.go", "voter.Boot, voter.Bound = absentKey, \"\"", "voter.Boot, voter.Bound, voter.Seal = absentKey, \"\", SealHash{}"},
