@@ -69,6 +69,24 @@ func TestALookupReportsTheLossOfASessionThatHadMoved(t *testing.T) {
 	}
 }
 
+func TestAWriteReportsTheLossOfASessionWhoseHashSlotHasSinceMoved(t *testing.T) {
+	f, groups, dial := ownFleet(t)
+	const alias = "{c}" // of group 0
+	sessions, other := client.Bytes(dial()), dial().Raw()
+	must(sessions.Create(t.Context(), inGroup1, "smf", nil, client.Alias(alias)))
+	loseGroup1(f, groups[1])
+	f.Await("the alias is free", func() error {
+		if reply, err := other.Read(t.Context(), wordsOn("ALIAS.GET KEY", alias)); err != nil || reply[1] != '-' {
+			return fmt.Errorf("it gives %q, %v", reply, err)
+		}
+		return nil
+	})
+	f.MustRun("move", "--key", inGroup1, "--to", "0")
+	if _, err := sessions.Create(t.Context(), alias+"k", "smf", nil, client.Alias(alias)); !errors.Is(err, client.ErrLost) {
+		t.Errorf("a write that takes the alias got %v", err)
+	}
+}
+
 func TestAListingEndsAtARestoreBetweenTwoGroups(t *testing.T) {
 	f, groups, dial := ownFleet(t)
 	for _, key := range []string{inGroup0, inGroup1} {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -34,10 +36,41 @@ type hearing struct {
 
 type probe struct {
 	group    *group
-	position string // of one of the writes
+	suspects []suspect
 	began    time.Duration
 	done     chan struct{}
 	err      error // is set before done is closed
+}
+
+// A suspect is a group that has had a write, and so may have lost it.
+type suspect struct {
+	group    int
+	position string
+}
+
+// suspects has, for one write from each group that has given their positions, both that group and g.
+// A hash slot that has moved may have lost its write on either side. g.mu must be held.
+func (g *group) suspects() (all []suspect, hashSlot int) {
+	var writers []string
+	for _, other := range g.audit.hashSlots {
+		w := g.client.writes[other].Load()
+		if w == nil {
+			continue
+		}
+		position := cmp.Or(w.later, w.position)
+		writer, _, _ := strings.Cut(position, ":")
+		if slices.Contains(writers, writer) {
+			continue
+		}
+		if writers == nil {
+			hashSlot = other
+		}
+		writers, all = append(writers, writer), append(all, suspect{g.number, position})
+		if number, err := strconv.Atoi(writer); err == nil && number != g.number {
+			all = append(all, suspect{number, position})
+		}
+	}
+	return all, hashSlot
 }
 
 var errNotJudged = errors.New("it has been recovered, and may have lost the session")
@@ -56,8 +89,8 @@ func (p *probe) await(ctx context.Context, alias string, patience time.Duration)
 	case <-time.After(patience):
 	case <-ctx.Done():
 	}
-	reply, err := p.group.client.do(asSteps(ctx), harmless, "ALIAS.RECOVERED", alias, p.group.number, p.position)
-	if err != nil || string(reply) == ":0\r\n" {
+	recovered, err := p.hasRecovery(ctx, alias)
+	if !recovered {
 		return err
 	}
 	select {
@@ -66,6 +99,17 @@ func (p *probe) await(ctx context.Context, alias string, patience time.Duration)
 	case <-ctx.Done():
 		return p.group.givenUp(ctx, ErrUnavailable, errNotJudged)
 	}
+}
+
+// hasRecovery asks an alias's group whether it has heard of a recovery of any suspect.
+func (p *probe) hasRecovery(ctx context.Context, alias string) (bool, error) {
+	for _, s := range p.suspects {
+		reply, err := p.group.client.do(asSteps(ctx), harmless, "ALIAS.RECOVERED", alias, s.group, s.position)
+		if err != nil || string(reply) != ":0\r\n" {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // lossAnywhere returns a loss that has yet to be reported, or why there may be one, or nil.
@@ -144,15 +188,11 @@ func (g *group) probeIfSilent(now time.Duration) *probe {
 		return p
 	}
 	anchor := g.anchor.Load()
-	for _, hashSlot := range g.audit.hashSlots {
-		w := c.writes[hashSlot].Load()
-		if w == nil {
-			continue
-		}
-		p := &probe{group: g, position: cmp.Or(w.later, w.position), began: now, done: make(chan struct{})}
+	if suspects, hashSlot := g.suspects(); suspects != nil {
+		p := &probe{group: g, suspects: suspects, began: now, done: make(chan struct{})}
 		h.probe.Store(p)
 		// Any call would do. This one needs no round, and no right to any key.
-		question := newCall([]any{"SESSION.POSITION", p.position, hashSlot})
+		question := newCall([]any{"SESSION.POSITION", suspects[0].position, hashSlot})
 		question.hashSlot, question.key, question.anchored, question.skipsFrozen = hashSlot, []byte(*anchor), true, true
 		go func() {
 			_, p.err = c.repeat(asSteps(c.ctx), harmless, question)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"unique"
 )
@@ -76,5 +77,19 @@ func TestACursorIsNotSentWithANewAnchorInAnotherContinuity(t *testing.T) {
 		if (err != nil) != withheld {
 			t.Errorf("in %s, the acknowledgement meets %v", name, err)
 		}
+	}
+}
+
+func TestAWriteThatHasMovedMayHaveBeenLostInEitherGroup(t *testing.T) {
+	c := newClient(Options{})
+	defer c.cancel()
+	g := newGroup(c, 0, []string{"127.0.0.1:1"})
+	g.audit.hashSlots = []int{6, 7, 8, 9}
+	for hashSlot, position := range map[int]string{7: "0:own", 8: "0:other", 9: "1:moved"} {
+		c.writes.note(hashSlot, &written{position: position})
+	}
+	want := []suspect{{0, "0:own"}, {0, "1:moved"}, {1, "1:moved"}}
+	if got, hashSlot := g.suspects(); !slices.Equal(got, want) || hashSlot != 7 {
+		t.Errorf("it suspects %v, and asks about hash slot %d", got, hashSlot)
 	}
 }

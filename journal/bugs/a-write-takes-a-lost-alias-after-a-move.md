@@ -13,3 +13,21 @@
 **Cost.** Once a second, the writes that take aliases wait for one more exchange with their own group. During a resize they also wait for a fetch of the map. That was not measured. The probe of a silent group still takes room beside a batch's lanes.
 
 **Test.** `TestALookupReportsTheLossOfASessionThatHadMoved`, `TestAWriteThatHasReservedAheadGetsItsMapFromItsOwnGroup`, `TestALoneBatchWithAliasesDoesNotOverloadItsClient`.
+
+## A move after the recovery
+
+**Found by** a developer (a model), with a tester's recorder, on real processes.
+
+**How it showed.** A recovery lost a session, and its hash slot then moved to an intact group. Twice in 226 trials, the proxy that had written it gave its alias to another key, and reported nothing.
+
+**Cause.** A write does not wait for its probe of another group, unless `ALIAS.RECOVERED` says that this group has been recovered. It named the hash slot's present group, and gave only the position of its first write. The loss was in the former group.
+
+**Fix.** It asks about one write from each group that has given a position, and names both that group and the present one.
+
+**Cost.** Two more reads for each group that hash slots have come from, until the probe has ended. A probe now looks at all its group's hash slots.
+
+**What is left,** by reading. If a hash slot moves twice while its client is idle, and only the group in between loses the write, that group is not asked about. The loss is then reported by the probe, a moment after the write.
+
+**Tests.** `TestAWriteThatHasMovedMayHaveBeenLostInEitherGroup`, and `TestAWriteReportsTheLossOfASessionWhoseHashSlotHasSinceMoved`, which without the fix fails when the write wins its race with the probe.
+
+**A false lead.** In the same scenario Go clients got `ErrLost` though their session had survived. That was 48 of the 208 whose write had also reserved an alias and a lookup, or fenced an owner, and none of the 132 others. Those are writes to other groups, so the error is right for a loss there.
