@@ -194,6 +194,10 @@ func TestARevokedHostIsCutOffAndANewMachineTakesItsName(t *testing.T) {
 	must(t, os.RemoveAll(h.dirs[4]))
 	h.MustRun("host", "add", name)
 	h.join(name)
+	awaitStatus(h.Fleet, "failed: authority;", "Clients still trust the revoked certificates of "+name)
+	for _, step := range []string{"begin", "switch", "finish"} {
+		h.MustRun("rotate", "authority", step)
+	}
 	h.awaitHealth()
 }
 

@@ -130,12 +130,12 @@ func (c *hostRevokeCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err := moves.CheckRevocation(ctx, admin.NewClient(cmp.Or(f.Published(), f)), c.Name); err != nil {
 		return err
 	}
-	if err := f.RevokeHost(ctx, c.Name); err != nil {
+	if err := f.RevokeStolenHost(ctx, c.Name); err != nil {
 		return err
 	}
 	fmt.Printf("%s can read no later change, and its certificates are refused. "+
-		"`muster host add %[1]s` gives it new ones.\nIt also had keys that other hosts share: "+
-		"if it was stolen, go on with \"After a theft\" in SECURITY.md.\n", c.Name)
+		"`muster host add %[1]s` gives it new ones.\nClients trust it until the authority is rotated, and it had keys that other hosts share: "+
+		"go on with \"After a theft\" in SECURITY.md.\n", c.Name)
 	return spread(ctx, f)
 }
 

@@ -26,3 +26,25 @@ func TestOpenBugAClientAcceptsARevokedHostsCertificateThroughoutItsDomain(t *tes
 		openbug.Shows(t, clientAccepts(c, stolen, name), "a client takes a revoked host for %s", name)
 	}
 }
+
+func TestAStolenHostIsListedUntilClientsRefuseIt(t *testing.T) {
+	hosts := must(ParseHosts(strings.Fields("a.db.test b.db.test c.db.test d.db.test e.db.test")))
+	c, ctx := must(Init(filepath.Join(t.TempDir(), "fleet"), Options{Groups: 1, Hosts: hosts})), t.Context()
+	stolen := must(joined(t, c, "e.db.test").Credentials(0, 4))
+	want := func(after, listed string, err error) {
+		t.Helper()
+		ok(t, err)
+		got, accepted := strings.Join(c.StolenHostsThatClientsTrust(), " "), clientAccepts(c, stolen, c.ServerName())
+		if got != listed || accepted != (listed != "") {
+			t.Errorf("after %s, %q is listed, and a client's acceptance is %v", after, got, accepted)
+		}
+	}
+	ok(t, c.RevokeHost(ctx, "d.db.test"), c.AddHost(ctx, hosts[3])) // as a removal does
+	want("the revocation", "e.db.test", c.RevokeStolenHost(ctx, "e.db.test"))
+	want("an addition", "e.db.test", c.AddHost(ctx, hosts[4]))
+	want("a removal", "e.db.test", c.RevokeHost(ctx, "e.db.test"))
+	want("begin", "e.db.test", c.BeginAuthority(ctx))
+	want("switch", "e.db.test", c.SwitchAuthority(ctx))
+	want("finish", "", c.FinishAuthority(ctx))
+	want("a repeat", "", c.RevokeStolenHost(ctx, "e.db.test"))
+}

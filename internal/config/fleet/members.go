@@ -37,6 +37,8 @@ type member struct {
 	Generation int `json:"generation,omitzero"`
 	// Former has the slots that it has given up, and whether its certificates for each are withdrawn. See former.go.
 	Former map[string]bool `json:"former,omitempty"`
+	// StolenUnder is the authority whose certificates it had when it was last revoked as stolen. See stolen.go.
+	StolenUnder string `json:"stolen_under,omitempty"`
 }
 
 func parseMembers(text []byte) (m members, err error) {
@@ -140,7 +142,7 @@ func newKey() ed25519.PrivateKey {
 
 func (d *draft) admit(m members, host string, key ed25519.PrivateKey) {
 	d.files[onHost(host, hostKeyFile)] = append(binfmt.JSON(hostKey{host, key}), '\n')
-	m[host] = member{Key: bundle.Public(key), Generation: m[host].Generation}
+	m[host] = member{Key: bundle.Public(key), Generation: m[host].Generation, StolenUnder: m[host].StolenUnder}
 	d.setMembers(m)
 }
 
@@ -227,12 +229,23 @@ func (c *Config) addHost(ctx context.Context, h Host, next *Config) error {
 
 // RevokeHost takes a host's key away. It can read no later bundle, and voters refuse every certificate that it had.
 func (c *Config) RevokeHost(ctx context.Context, host string) error {
+	return c.revokeHost(ctx, host, false)
+}
+
+func (c *Config) revokeHost(ctx context.Context, host string, stolen bool) error {
 	return c.amendMembers(ctx, "host revoke "+host, func(d *draft, m members) error {
 		if err := m.checkKnown(host); err != nil {
 			return err
-		} else if old := m[host]; old.Key != nil {
-			m[host] = member{Generation: old.Generation + 1}
 		}
+		old := m[host]
+		next := member{Generation: old.Generation, StolenUnder: old.StolenUnder}
+		if old.Key != nil {
+			next.Generation++
+		}
+		if stolen && (old.Key != nil || old.StolenUnder == "") {
+			next.StolenUnder = fingerprintOfAuthority(d.authority.Leaf)
+		}
+		m[host] = next
 		published, err := d.config()
 		if err != nil {
 			return err

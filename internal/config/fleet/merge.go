@@ -204,6 +204,9 @@ func (d *draft) mergeMembers(theirFiles bundle.Files) error {
 				}
 			}
 		}
+		merged := mine[host]
+		merged.StolenUnder = cmp.Or(merged.StolenUnder, own.StolenUnder, their.StolenUnder)
+		mine[host] = merged
 	}
 	d.setMembers(mine)
 	return nil

@@ -128,8 +128,8 @@ func TestAnAutomaticRollCallInstallsNoInventedLog(t *testing.T) {
 	})
 }
 
-func TestOpenBugOneCertificateLatchesAWitnessWithoutAPass(t *testing.T) {
-	showsOpenBug(t, "one message from a thief has latched a healthy witness", func(w *World) bool {
+func TestOneCertificateLatchesAWitnessWithoutAPass(t *testing.T) {
+	showsLimit(t, "one message from a thief has latched a healthy witness", func(w *World) bool {
 		w.Be(LoneWitness)
 		w.Excuse()
 		a, b := servingWithoutAPass(w)

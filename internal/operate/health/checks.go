@@ -45,6 +45,7 @@ var checks = []struct {
 	{"logins", "every voter admits the fleet's users", "a voter refuses every login", (*inspection).logins},
 	{name: "dns", run: (*inspection).dns},
 	{"revocations", "every host that is gone has been revoked", "a host that is gone has not been revoked", (*inspection).revocations},
+	{"authority", "clients trust no revoked host", "clients still trust a revoked host", (*inspection).authority},
 }
 
 // A Check is one condition of a fleet's health, and whether it holds.

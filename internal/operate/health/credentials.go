@@ -14,6 +14,23 @@ func (in *inspection) credentials() (Result, []admin.Problem) {
 	return notMade, nil
 }
 
+// authority is made only while clients accept the certificates of a host that `host revoke` has named.
+func (in *inspection) authority() (Result, []admin.Problem) {
+	hosts := in.Config.StolenHostsThatClientsTrust()
+	if len(hosts) == 0 || !in.Config.NeedsTLS(hosts...) { // without TLS they check nobody
+		return notMade, nil
+	}
+	p := admin.Problem{
+		Group: admin.WholeFleet, Health: admin.Degraded, Command: in.Command("rotate authority begin", ""),
+		What:   "Clients still trust the revoked certificates of " + admin.FirstFew(hosts) + ", and may give them their passwords",
+		Advice: `See "After a theft" in SECURITY.md, and rotate the authority:`,
+	}
+	if in.Config.HasTwoAuthorities() {
+		p.Advice, p.Command = "Go on with the rotation of the authority, up to its `finish`, and give clients the last ca.pem.", ""
+	}
+	return Failed, []admin.Problem{p}
+}
+
 // RotationsDue has a problem for each user whose credential the hosts had before a migration, or before the witnesses left them.
 func RotationsDue(c *admin.Client) (problems []admin.Problem) {
 	list, _ := c.Config.Users() // a monitor's folder has none

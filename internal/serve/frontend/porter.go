@@ -37,7 +37,7 @@ type common struct {
 	maxRows int64
 
 	sampling atomic.Int32 // how many of the samplers are in use
-	samplers [maxSamplers]atomic.Pointer[sampler]
+	samplers [maxSamplers + 1]atomic.Pointer[sampler]
 
 	ownAnchors ownAnchors
 

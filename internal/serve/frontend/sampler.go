@@ -13,7 +13,7 @@ import (
 // Commands are sampled only while `muster top` asks. See journal/top.md.
 const (
 	maxSamples  = 4096
-	maxSamplers = 4
+	maxSamplers = 4 // and one more for an operator
 )
 
 // A Sample is one command that a leader has taken on, or has refused as overloaded.
@@ -39,9 +39,18 @@ type sampler struct {
 // BeginSampling returns nil if too many are sampling already. Otherwise end must be called, once. Each
 // of its samples stands for stride commands. Any thread may call both.
 func (s *Service) BeginSampling() (end func() (_ []Sample, stride int)) {
+	return s.sampleInFirst(maxSamplers)
+}
+
+// BeginOperatorsSampling is BeginSampling with a place of its own, so that no user can keep an operator out.
+func (s *Service) BeginOperatorsSampling() (end func() (_ []Sample, stride int)) {
+	return s.sampleInFirst(len(s.samplers))
+}
+
+func (s *Service) sampleInFirst(places int) (end func() (_ []Sample, stride int)) {
 	own := &sampler{samples: make([]Sample, 0, maxSamples)}
 	own.stride.Store(1)
-	for i := range s.samplers {
+	for i := range places {
 		placed := s.samplers[i].CompareAndSwap(nil, own)
 		if !placed {
 			continue

@@ -85,3 +85,19 @@ func BenchmarkSampling(b *testing.B) {
 		})
 	}
 }
+
+func TestUsersThatHoldEverySamplerKeepNoOperatorOut(t *testing.T) {
+	s, b := newService(1, Config{})
+	for end := s.BeginSampling(); end != nil; end = s.BeginSampling() {
+		defer end()
+	}
+	w, end := dial(s), s.BeginOperatorsSampling()
+	if end == nil || s.BeginOperatorsSampling() != nil {
+		t.Fatal("an operator has not exactly one place")
+	}
+	w.send(frame("GET", "k"))
+	w.serve(b)
+	if samples, _ := end(); len(samples) != 1 {
+		t.Errorf("the samples are %+v", samples)
+	}
+}

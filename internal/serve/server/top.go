@@ -41,7 +41,11 @@ func (s *server) top(_ http.ResponseWriter, r *http.Request) (any, error) {
 	} else if err := s.checkMayReadNames(r); err != nil && by == adminapi.ByKey {
 		return nil, err
 	}
-	end := s.clients.BeginSampling()
+	begin := s.clients.BeginSampling
+	if _, signer := s.signedDigest(r); signer != nil {
+		begin = s.clients.BeginOperatorsSampling
+	}
+	end := begin()
 	if end == nil {
 		return nil, errors.New("too many others are sampling this voter; try again")
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -154,6 +155,9 @@ type streamIndex map[string][]*io.SectionReader
 
 var errTruncatedStream, errMoreAfterEnd = errors.New("it is truncated"), errors.New("there is more after its end")
 
+// errNamelessFrame is what zeros look like, as where a crash has left a file's end unwritten.
+var errNamelessFrame = errors.New("a frame names no file")
+
 // indexStream reads the one that begins at an offset in a file of some size.
 func indexStream(file *os.File, begin, size int64) (_ streamIndex, end int64, err error) {
 	at := begin
@@ -177,7 +181,9 @@ func indexStream(file *os.File, begin, size int64) (_ streamIndex, end int64, er
 	for err == nil && len(index[sumsFile]) == 0 {
 		header := next(frameHeader)
 		name, length := string(next(int(header[0]))), int64(binary.BigEndian.Uint32(header[1:]))
-		if length == 0 {
+		if name == "" {
+			err = cmp.Or(err, errNamelessFrame)
+		} else if length == 0 {
 			delete(index, name)
 		} else {
 			index[name] = append(index[name], io.NewSectionReader(file, at, length))

@@ -183,3 +183,8 @@ func TestWhatAKilledBackupLeftIsDiscardedButNotARunningOnesFiles(t *testing.T) {
 		t.Errorf("%v are left", left)
 	}
 }
+
+func TestAStreamThatGoesOnInZerosIsRefusedAtTheFirst(t *testing.T) {
+	_, err := OpenStream(bytes.NewReader(append([]byte(streamMagic), make([]byte, 100*frameHeader)...)), t.TempDir())
+	require.ErrorSays(t, err, "a frame names no file")
+}
