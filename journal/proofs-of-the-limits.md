@@ -143,3 +143,9 @@ The client sees the same handshake from the thief as from the voter, and a voter
 
 In one run a voter is rebuilt on an empty disk, is elected, and passes on a client's delete. In the other a thief does the same with no client.
 Redis clients do not sign their commands, so followers get the same bytes in both, and must apply them in the first. To ask an operator before each rebuild would stop only a thief that has the certificate and not the disk. With both it looks like a restart, which promise 4 must seat. Test: `TestASeatedThiefDeletesASessionThatNoClientDeleted`.
+
+## A false fork
+
+In one run a group has forked, and one voter of the other side is left. In the other a thief has that voter's certificate and a copy of its disk, and there was no fork. The thief can send every byte that the survivor can, and promise 5 demands a latch in the first run.
+In a witness that release 5 formed, the survivor may have started from a snapshot of that time, which holds no pass. It then has nothing to show but its certificate, so that is all that the thief needs.
+Test: `TestOneCertificateLatchesAWitnessWithoutAPass`. [A second reader](what-thieves-keep.md) checked this and the last.

@@ -8,7 +8,7 @@ may be unencrypted, that users' certificates do not expire, and that a password 
 ## Clients know nothing of revocations
 
 In one run a host is in service, and a client reaches only it. In the other it has been removed, and a thief runs its disk and diverts the client there.
-The client has the same `ca.pem` and sees the same handshake, and must accept it in the first. So only a change on the client's side can tell the two apart, which is what rotating the authority is.
+The client has the same `ca.pem` and sees the same handshake, and must accept it in the first. So only a change on the client's side can tell the two apart, which is what rotating the authority is. After `host revoke`, [`status` fails until then](bugs/status-was-well-while-clients-trusted-a-thief.md).
 
 | option | why not |
 |---|---|

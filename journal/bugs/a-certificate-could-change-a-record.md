@@ -24,5 +24,6 @@ A `recover` from empty disks has no pass, so its Take is told the record's. With
 
 **What is still open.** The pass is on the disks, so a thief who has one of those too can still stop the group. Copies of disks must be able to take the records, since a restart looks the same. To close that, a witness would have to hear
 three slots' certificates for a Take, and two for each note, which doubles the notes on every write's path. A witness that has none of the group's records also believes the first Create that it gets.
+A second reader [sees a cheaper fix](../what-thieves-keep.md).
 
 **Tests.** `TestOneCertificateChangesNoRecord`, `TestARecoverFromEmptyDisksGetsThePassBack` and `TestOnlyThePassOrAnOperatorChangesARecord`. `TestOpenBugAStolenDiskAndCertificateStopAServingGroup` shows the rest.

@@ -24,6 +24,8 @@ A witness that an earlier release formed could be given a pass later. But a fork
 | A survey believes "there is a leader" only with a proof | That test's lie stopped working. But a thief that says that it is busy, or that its disk is empty, still kept four sound voters from restarting |
 | A witness accepts a Create beside a record with another pass | The group got its true record. But a thief could then add a false one at any time, which a founder might prefer, and `TestOneCertificateChangesNoRecord` failed |
 
+A second reader [sees other fixes for both](../what-thieves-keep.md).
+
 **Cost.** A new field in five messages, which older builds ignore. A proof is demanded only while all five voters' builds send them. With a disk as well as a certificate, a thief can now latch a data group, which it could already stop.
 
 **Test.** `TestErasThatRolledBackWitnessesHaveForkedLatchWhenTheyMeet`, `TestOneCertificateLatchesNoWitnessWithAFalseFork`, `TestOneForgedRefusalLatchesNoRestartOfAWitness`, `TestAFalseReportOfAnUnreadableTailLatchesNoRestart` and `TestAnAutomaticRollCallInstallsNoInventedLog`. Each has a mutant.

@@ -17,7 +17,7 @@ A group now demands the proof only once no voter of its own is below feature lev
 We weighed refusing numbers above the wall clock. But a counter may honestly be above it, after a restore or a clock that was ahead, and a number just below it blocks as well, since a counter starts at the wall clock and then falls far behind it.
 To raise the issuer's counter past the floor would let the thief use up its numbers.
 So `recover --aliases` now finds each floor that is above its issuer's counter, and lowers the floor to the counter. That covers every real token, [including those revoked in earnest meanwhile](lowering-a-floor-revives-a-token.md).
-The write names the floor that it replaces, so a late repeat lowers nothing else. This uses feature level 4, and waits for unfinished moves. A thief whose keys have not been replaced can block the aliases again.
+The write names the floor that it replaces, so a late repeat lowers nothing else. This uses feature level 4, and waits for unfinished moves. A thief whose keys have not been replaced can block the aliases again, which [could be prevented](../what-thieves-keep.md).
 Another reader found that [this could undo a true revocation](a-repair-undoes-a-true-revocation.md), so for a number that a clock could have given, the counter is now raised instead.
 
 **Tests.** `frontend.TestAnOlderSweeperNeedsNoProofWhileTheGroupHasAnOlderVoter`, `frontend.TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves`, `test.TestSweepersFreeAliasesAcrossGroupsThatNeedPasswords`, `TestARepairUndoesTheRevocationOfAMadeUpToken`, `session.TestALateRepeatOfLoweringAFloorUndoesNoRealRevocation`
