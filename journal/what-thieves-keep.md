@@ -1,5 +1,5 @@
 # Which of a thief's powers are limits, and which are bugs
-<!-- topic: finding what is wrong -->
+<!-- topic: users and keys -->
 
 It had been argued that nothing more is worth doing about a stolen voter's keys: a false latch, survey, record or note "loses nothing, and that thief can take a seat".
 A second reader (a model), who wrote none of the arguments, read them with their tests. It built none of the fixes below, so those are leads.
