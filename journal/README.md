@@ -248,6 +248,7 @@ and for [each series of runs](runs).
 - [signed-routes](signed-routes.md): Each group signs its own route
 - [stolen-keys](stolen-keys.md): Stealing each key in turn
 - [users](users.md): Users
+- [what-thieves-keep](what-thieves-keep.md): Which of a thief's powers are limits, and which are bugs
 
 ## Various
 - [certificate-logins](certificate-logins.md): Stock clients log in by certificate
