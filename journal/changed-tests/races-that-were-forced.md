@@ -14,3 +14,5 @@ These were found by reading, or in CI. A model made the changes. Where a row say
 | the script `one-users-timers-slow-anothers-writes.py` | It measured at once, but timers get more time only as they fall behind. With 19,000 they hardly did, and it showed in one run of six. In another, a change of leader ended its set-up | It makes 300,000, follows the leader, and measures for up to a minute. The threshold is the same. It showed in three runs of three, and its control passed. With [the fix](../bugs/rapid-timers-held-up-other-users.md) it passed two of two, and is now deleted |
 
 `TestResumingARestoreKeepsWhatOpenGroupsHaveSaved` is unchanged, since [the product was wrong](../bugs/a-restore-offers-empty-disks-to-a-group-that-it-has-opened.md).
+
+**Second reading** (another model), of 2ce63668 and the floods of `tools/promises/overload.go`: as strict. Only set-up is repeated, and writes that are counted are sent once. A flood's calls are dated from their sending, which leaves the judge less room.
