@@ -5,3 +5,5 @@ The test now gives the voter level 7 and the copy level 8, which is the case tha
 
 `TestOpenBugEachKillLateInACheckpointAddsToTheLog` became a plain test with the same numbers, whose starts ask the new rule whether they may keep their log.
 `TestAGroupGivesAwayItsLastHashSlotsBesideAConsumerThatPollsRarely` allows two polls, where it allowed five.
+
+**Second reading** (another model), of this description and of the third test's diff: the first has the same demand, and the other two are stricter.
