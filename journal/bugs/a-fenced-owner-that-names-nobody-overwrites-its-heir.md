@@ -40,7 +40,7 @@ A program that does name itself is safe already, and one that does not cannot be
 
 ## A second reading
 
-**The proof stands,** so this is now [a limit](../../docs/limits.md#a-fenced-owner-that-gives-no-name), shown by `session.TestAFencedOwnerThatGivesNoNamePassesForAnother`. Three narrower refusals were tried on paper.
+**The proof stands,** so this is now [a limit](../../docs/limits.md#a-barred-owner-that-gives-no-name), shown by `session.TestAFencedOwnerThatGivesNoNamePassesForAnother`. Three narrower refusals were tried on paper.
 
 | refuse | its healthy twin |
 |---|---|
