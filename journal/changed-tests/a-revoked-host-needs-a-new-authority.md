@@ -4,3 +4,5 @@
 It now awaits a status in which `authority` is the only check that fails, rotates the authority, and then awaits health as before.
 
 `TestOpenBugOneCertificateLatchesAWitnessWithoutAPass` lost its `OpenBug`, since it shows [a limit](../what-thieves-keep.md). Its script is the same.
+
+**Second reading** (another model): the first demands all that it did, and the failed check too. It no longer shows a healthy fleet between the join and the rotation, which was the bug.
