@@ -44,6 +44,8 @@ A process that alone is paused is told by its open port, and [gets a minute](bug
 
 In one run the ID was applied and then lost. In the other it was never sent. The group has the same state in both, and receives the same bytes. In the second it must apply the write.
 It could refuse both for one window after a loss, which was built, and dropped for its outage. That only postpones the same decision, since a program repeats a refused write. No rule can give the first reply, which was lost.
+An ID that was forgotten is the same case: a group's memory is bounded, so some two sets of past IDs leave the same state, and an ID that is in just one of them is a repeat there and new in the other.
+A second reader (a model) added that half, and found that the proof holds for as long as undated IDs are accepted at all, which Nudsf's standard requires.
 Test: `TestAProgramsOwnUndatedIDCountsAsNewAfterALossyRecover`.
 
 ## A failure that a loss voids

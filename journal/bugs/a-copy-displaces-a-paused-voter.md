@@ -24,3 +24,5 @@ Tests that relied on the half second [were changed](../changed-tests/a-copy-wait
 The wait decides only when a claimant is admitted, and the models let that happen at any moment.
 
 **Tests.** `TestACopyOfAPausedVoterWaitsWhileItsPortIsOpen`, `TestAVoterThatMovesDoesNotWaitForAPortThatIsNotItsOwn` and, on real processes, `TestACopyOfAFrozenVoterWaitsAndIsRefusedWhenThatWakes`.
+
+**A second reader (a model) moved the roll call and the new seal from the limit to the known issues.** In both the port is open, so the proof does not cover them. `TestOpenBugARollCallSeatsTheCopyOfAPausedVoter` shows the first. No fix has been tried.

@@ -12,5 +12,8 @@
 
 **Test.** `TestALoneLeaderThatAnotherGroupAnswersSendsNobodyAway`, `TestAVoterIsInTouchWhileMostOfTheNextGroupAnswer`, `TestAVoterAsksEachOtherGroupUntilOneAnswers`.
 
-**A proof that what stays cannot be fixed, which nobody has checked.** In one run a leader is cut off from every other voter of the fleet, which serve. In the other those are all down, and return later. The leader hears nothing in both.
+**An attempt to prove that what stays cannot be fixed.** In one run a leader is cut off from every other voter of the fleet, which serve. In the other those are all down, and return later. The leader hears nothing in both.
 A stock client leaves a voter only if it is sent away, so in the first it must be. In the second that sends away a program which has no other voter to ask. So some client is badly served in one run, and the spells share that between the two. The proof does not cover phpredis in a fleet of one group, which could be redirected as in larger fleets, and would then get failed connections in place of `CLUSTERDOWN` in an outage.
+
+**A second reader (a model) found that it covers only a part, so the bug stays open.** A leader that hears nothing at all cannot tell the runs apart. But it also sends clients away while it passes over groups that are down, though another would answer, and phpredis is left out.
+Nor does the proof name a promise that the second run breaks: with every other voter down, that program could have been served nothing.

@@ -14,3 +14,5 @@
 So there is no proof that it cannot be fixed. If W has given a receipt that the log lacks, the latch is right under any rule.
 
 **Test.** `TestOpenBugARecoverThatIsCutShortLatchesWhenItsDeadWitnessReturns`.
+
+**A second reader (a model) agrees that there is no proof.** The two runs look alike only to a founder that goes by positions, and the second fix would have it look at more. The bug stays open.

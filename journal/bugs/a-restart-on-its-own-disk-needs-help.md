@@ -40,3 +40,5 @@ One copy of a silent voter is seated by design, and is just as ambiguous. What r
 
 **A fourth reader (a model) checked the narrower claim that no fix keeps promises 3, 4 and 5, and it holds.** The third reader showed that a data group can restart with no loss, and that is so. But `fenced` does it by letting two processes vote for one slot at once, and by not latching in just the case that promise 5 names.
 That no client sees the originals' commits excuses neither. So the case became a limit, whose text says that a data group may choose otherwise.
+
+**A fifth reader (a model) agrees that the limit stands.** An old address that refuses connections is covered too, since a firewall can refuse for originals that run. For a witness the proof needs only promise 1. For a data group it needs promises 3 and 5 as they are worded, and the limit says that `fenced` is the other choice.

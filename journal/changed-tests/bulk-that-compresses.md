@@ -5,4 +5,4 @@ Every such value in the simulator is now noise of the same length, and so are th
 
 The referee looked for a write's ID in the bytes of entries. It now expands them first. No limit, timing or assertion has changed.
 
-No second reader has checked this yet.
+A second reader (a model) found them as strict, by reading. Each value keeps its length, and the referee uses one function wherever it looked for an ID.

@@ -1,7 +1,5 @@
 # Tests that safer defaults changed
 
-No second reader has checked these yet.
-
 | test | change | why it is as strict |
 |---|---|---|
 | `TestLoggingIn` | `AUTH any-name` with the default password must now fail | it pinned [the bug](../bugs/an-unknown-name-logged-in.md). It still logs in as `default` |

@@ -8,7 +8,7 @@ In random runs of one group, the simulated operator confirmed every plan, whatev
 | 42 there, and 654 after the merge | named witness 0, which was only cut off | It returned with its old record, and the group latched. That needs a second `recover`, which the referee forbids within the limits |
 
 The manual says to power such a witness off first, so the test was wrong. The size of the witness plays no part: [seed 730003725](../runs/fresh-seeds-before-the-last-fixes.md) did the same with five slots.
-No check has changed, and no run is excused. All three seeds pass, each on the code on which it failed. A model made this change, and no second reader has checked it.
+No check has changed, and no run is excused. All three seeds pass, each on the code on which it failed. A model made this change.
 
 ## A later reading
 

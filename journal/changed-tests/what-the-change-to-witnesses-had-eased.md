@@ -1,6 +1,6 @@
 # What the change to witnesses had eased
 
-A model that wrote none of that change read its diffs to the tests, from `0224fafd`. This is what it restored, and what no other entry lists. Its own changes have had no second reader. Names omit `Test`.
+A model that wrote none of that change read its diffs to the tests, from `0224fafd`. This is what it restored, and what no other entry lists. Names omit `Test`.
 
 ## The limits for an honest restart
 They had gone from 0.4, 2.4 and 40.4 s to 4, 60 and 60 s, and the test had stopped waiting for all five to serve. [The system was changed](../a-quick-restart.md), and both are back.
@@ -44,3 +44,6 @@ So did `NoRepairBeginsBetweenAGroupsClosingAndItsLoss`, which was of the `recove
 
 ## Still weaker
 `AFrozenMoveAgesWhileMarksAreLate` has no successor. The age of a frozen move again stands still while its group gets no receipts. Such a group is now unavailable, which pages.
+
+## Second reader
+A model read the changes to tests in `46c7463f`. Each adds a test or a demand, narrows an excuse, or removes a wait, so none is easier. It did not compare the restored tests with their originals.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"maps"
 	"os"
 	"path"
@@ -33,6 +32,27 @@ func succeed(c *voter, besidePaused bool) {
 		w.replace(c)
 	}
 	settle(p(16), c)
+}
+
+// hungVoter starts a copy beside a leader that never wakes in time. It must outwait the pause of the requirements, and then need no operator.
+func hungVoter(float64) {
+	w.form()
+	lightLoad(0.1)
+	sleep(2)
+	old := w.victims(0, true)[0]
+	thaw := freeze(old)
+	heir := clone(old, w.copyDisk(old.disk))
+	lift := ban(p(3, 16), "its original was only paused", heir)
+	sleep(40)
+	lift()
+	settleWithin(3*patience, p(4, 16), heir) // each new leader begins the minute again
+	lift = ban(p(3, 9, 16), "its copy had been given its slot", old)
+	thaw()
+	expectState(p(3, 16), "refused", "its copy had been given its slot", old)
+	lift()
+	kill(old)
+	seat(heir)
+	finish()
 }
 
 func anyCopy(v *voter) string { return w.copyDisk(v.disk, [][]string{nil, {"-l"}}[w.rng.IntN(2)]...) }
@@ -119,12 +139,7 @@ func expectLatch(promises []int, why string, v []*voter) {
 // copies, so the group must latch. An operator's plan must then list no loss, and none is excused in the record.
 func moveAndRecover(group, moved []*voter) {
 	const why = "three voters or more had left silent addresses"
-	var rules []string
-	for _, x := range moved {
-		port := atoi(x.addr[strings.LastIndex(x.addr, ":")+1:])
-		rules = append(rules, fmt.Sprintf("ip daddr %s tcp dport %d drop", x.ip(), port+1))
-	}
-	defer w.filter(rules...)()
+	defer closePeerPorts(moved)()
 	kill(moved...)
 	for _, x := range moved {
 		x.addr = w.away(x)
@@ -132,10 +147,16 @@ func moveAndRecover(group, moved []*voter) {
 	lift := ban(p(5, 21, 197), why, moved...)
 	revive(moved...)
 	expectState(p(5, 21), "recovery-required", why, group...)
+	liftGroup := banGroup(p(5, 21, 197), why, group)
 	sleep(2)
 	plans := len(rec.Plans)
-	planFor(group)
+	plan := planFor(group)
+	expectState(p(5, 21), "recovery-required", why+", and no plan had been confirmed", group...)
+	liftGroup()
 	lift()
+	if expect(p(28), plan != nil, "recover showed no plan for group %d", group[0].group) {
+		w.confirm(plan)
+	}
 	expect(p(28, 34), w.mend(group[0].group), "recover did not mend group %d", group[0].group)
 	expect(p(1, 28), len(rec.Plans) == plans, "a plan listed a loss, though every disk was its voter's latest")
 }

@@ -197,7 +197,7 @@ var diskOverlaps = []overlap{
 			kill(v)
 			revive(shuffled([]*voter{v, c})...)
 		default:
-			thaw := freeze(v)
+			thaw := frozenWhole(vs[:1])
 			revive(c)
 			sleep(w.between(0.3, 2))
 			thaw()

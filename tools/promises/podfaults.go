@@ -99,7 +99,7 @@ func podFaults() []fault {
 		{"clone a paused voter: hard links", func(v []*voter) { endRivalry(v, supersede(v[0], true, linked), false) }},
 		{"clone a cut-off voter: slow copy", func(v []*voter) { endRivalry(v, supersede(v[0], false, slowly), false) }},
 		{"clone a paused voter: same directory", func(v []*voter) {
-			thaw := freeze(v[0])
+			thaw := frozenWhole(v[:1])
 			copies := cloneAll(v[:1], backUp(v[:1], shared))
 			sleep(w.between(0.5, 2.5)) // so that it wakes at any step of the handoff, or after the copy has deleted its files
 			thaw()
@@ -240,7 +240,7 @@ func stormOfCopies(v []*voter) {
 		switch n := w.rng.IntN(6); n {
 		case 0, 1:
 			undo[n]()
-			undo[n] = []silencer{frozen, dropped}[n](running[:1+w.rng.IntN(3)])
+			undo[n] = []silencer{frozenWhole, dropped}[n](running[:1+w.rng.IntN(3)])
 		case 2:
 			restart(running[:1+w.rng.IntN(len(running))])
 		default:
@@ -282,7 +282,7 @@ func cloneLive(how copier) func([]*voter) {
 		copies := cloneAll(v[:2], backUp(v[:2], how))
 		for range 4 {
 			sleep(w.between(0, 1))
-			thaw := freeze(v[0])
+			thaw := frozenWhole(v[:1])
 			sleep(w.between(0, 0.7))
 			thaw()
 		}

@@ -76,6 +76,22 @@ func frozen(vs []*voter) func()   { return freeze(vs...) }
 func dropped(vs []*voter) func()  { return isolate(vs, "drop") }
 func rejected(vs []*voter) func() { return isolate(vs, rejecting...) }
 
+// frozenWhole is a pause of the whole machine, whose kernel accepts no peer either. So a copy does not wait for it.
+func frozenWhole(vs []*voter) func() {
+	open, thaw := closePeerPorts(vs), freeze(vs...)
+	return func() { open(); thaw() }
+}
+
+// closePeerPorts drops each new connection to some voters' peer ports.
+func closePeerPorts(vs []*voter) (open func()) {
+	var rules []string
+	for _, x := range vs {
+		port := atoi(x.addr[strings.LastIndex(x.addr, ":")+1:])
+		rules = append(rules, fmt.Sprintf("ip daddr %s tcp dport %d tcp flags syn drop", x.ip(), port+1))
+	}
+	return w.filter(rules...)
+}
+
 // isolate parts some voters from all other places of their own group. They still reach everybody else.
 func isolate(side []*voter, actions ...string) (heal func()) {
 	var rest, rules []string

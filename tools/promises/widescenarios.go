@@ -121,5 +121,6 @@ func wideScenarios() []scenario {
 		storms(scenario{name: "widen", hosts: 5, apart: true, stakes: p(9, 12, 19)}, widen),
 		scenario{name: "dead-host-ext4", groups: 4, hosts: 12, zoned: true, shared: true, machines: true, ext4: true, longer: 800, stakes: p(11, 427), run: deadHost},
 		scenario{name: "fenced-addresses-ext4", groups: 2, hosts: 10, ext4: true, flags: fencedFlags, stakes: p(11, 199), run: recreateThree},
-		scenario{name: "fenced-pause", groups: 2, hosts: 10, endsDark: true, flags: fencedFlags, stakes: p(9, 199), run: underLightLoad("pause three voters beside copies", pauseThreeBesideCopies)})
+		scenario{name: "fenced-pause", groups: 2, hosts: 10, endsDark: true, flags: fencedFlags, stakes: p(9, 199), run: underLightLoad("pause three voters beside copies", pauseThreeBesideCopies)},
+		scenario{name: "hung-voter", groups: 2, hosts: 10, stakes: p(16), run: hungVoter})
 }

@@ -23,7 +23,7 @@ const prepareAhead = 4 * time.Second
 type freezeCommand struct {
 	moment
 	Group    int           `help:"The group. The host of its leader acts."`
-	For      time.Duration `default:"40s" help:"How long the leader is frozen."`
+	For      time.Duration `default:"40s" help:"How long the leader is frozen at least. Its copy waits for a minute."`
 	Watch    time.Duration `default:"10s" help:"How long it is watched once it wakes."`
 	Sessions int           `default:"5000" help:"How many sessions have a write in flight."`
 }
@@ -90,7 +90,7 @@ func (c freezeCommand) freeze(h *host, old *rig.Process, w *recorder.Recorder, l
 	fmt.Printf("%d writes are in flight\n", set.MoveOn(h.Ctx))
 	inFlight.Go(func() { reads.Read(h.Ctx) })
 
-	time.Sleep(time.Until(began.Add(c.For)))
+	time.Sleep(max(time.Until(began.Add(c.For)), 2*time.Second)) // the reads must be in its socket before it wakes
 	old.Resume()
 	h.Throughout(c.Watch, "the old leader is never ready", rig.NoneReady(old))
 	inFlight.Wait()

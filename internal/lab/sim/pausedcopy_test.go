@@ -39,6 +39,45 @@ func TestACopyOfAPausedVoterWaitsWhileItsPortIsOpen(t *testing.T) {
 	})
 }
 
+// The incumbent is cut off just until its copy has been admitted. From the pause on its port is open.
+func TestAPauseHoldsUpNoHandoffThatHasBegunWithoutAnOperator(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		for _, step := range []string{"admit", "retire", "seat"} {
+			variant(t, role+" at "+step, func(w *World) {
+				w.Timing.Pause = timers.Default().Pause
+				old, follower, _, _, _ := serving(w)
+				if role == "follower" {
+					old = follower
+				}
+				kept, at := save(w, "saved"), old.Beside(old.Dir.Copy())
+				w.Isolate(old)
+				heir := w.Start(at)
+				w.AwaitNext("handoff: " + step)
+				old.Pause()
+				w.Heal()
+				w.Require("the handoff ends at once", w.Within(3*second, heir.Seated))
+				w.Run(40 * second)
+				old.Resume()
+				w.Throughout(second, "the original is not ready", func() bool { return !old.Ready() })
+				w.Await("the original is refused", old.Is(voter.Refused))
+				kept()
+			})
+		}
+	}
+}
+
+func TestOpenBugARollCallSeatsTheCopyOfAPausedVoter(t *testing.T) {
+	showsOpenBug(t, "the copy is ready within the pause", func(w *World) bool {
+		w.Timing.Pause = timers.Default().Pause
+		a, b, c, d, original := serving(w)
+		original.Pause()
+		kill(a, b, c, d)
+		clone := original.Twin(original.Dir.Copy())
+		restart(&a, &b, &c, &d)
+		return w.Within(40*second, clone.Ready)
+	})
+}
+
 func TestAVoterThatMovesDoesNotWaitForAPortThatIsNotItsOwn(t *testing.T) {
 	for name, leave := range map[string]func(*World, *Process){
 		"its machine is dark": func(_ *World, p *Process) { p.Vanish() },

@@ -130,6 +130,17 @@ func strand(w *World) (five []*Process, kept func()) {
 	return five, kept
 }
 
+func TestOpenBugAWitnessThatReturnsDoesNotStandInForTheOther(t *testing.T) {
+	showsOpenBug(t, "a group waits though all its voters and one witness run", func(w *World) bool {
+		five, kept := strand(w)
+		waits := !w.Within(patience, func() bool { return slices.ContainsFunc(five, (*Process).Ready) })
+		w.Witnesses[0].Down = false
+		w.Await("all serve", allServe(five))
+		kept()
+		return waits
+	})
+}
+
 func TestAGroupWhoseLeaderWaitsForALostWitnessCanBeRecovered(t *testing.T) {
 	scenario(t, func(w *World) {
 		five, kept := strand(w)
