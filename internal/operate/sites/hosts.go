@@ -55,6 +55,9 @@ func GroupIn(c *fleet.Config, number int, placeOf func(addr string) fleet.Host) 
 		if second := c.SecondHome(g.voter(slot)); second != "" {
 			g.Slots[slot].Second = Post{Host: placeOf(second), Addr: second}
 		}
+		if heir := c.Heir(g.voter(slot)); heir != "" {
+			g.Slots[slot].Heir = Post{Host: placeOf(heir), Addr: heir}
+		}
 	}
 	return g
 }

@@ -76,9 +76,12 @@ const (
 // A Slot has a home, and perhaps a second one. If its home is lost, the process at the second is its stand-in.
 type Slot struct {
 	Home, Second Post
+	// Heir is where a host starts a process by itself if the slot's voter falls silent. As a rule none runs there.
+	Heir Post
 	// Voter is the process that serves in the slot, if any does. An operator may have seated it at neither home.
 	Voter Post
-	// Holder is where the roster has the slot's voter, even if that does not serve. While no roster is shown, it is an heir that runs.
+	// Holder is where the roster has the slot's voter, even if that does not serve. While no roster is shown, it is an heir that runs,
+	// or a process that runs elsewhere while the homes are silent.
 	Holder Post
 	// Unreached is its voter, if that answers its group and not this command.
 	Unreached Post

@@ -90,11 +90,11 @@ func (g *Group) looksNew(seen *admin.Group) bool {
 	return g.count(func(s Slot) bool { return s.Second.exists() }) == 0
 }
 
-// postOf returns the home at which a process runs, or else a new post.
+// postOf returns the home or the heir's post at which a process runs, or else a new post.
 func (s *Slot) postOf(c *fleet.Config, p admin.Process) *Post {
 	machine := cmp.Or(p.Machine, fleet.HostOf(p.Addr))
 	post := &Post{Host: fleet.Host{Name: machine, Zone: cmp.Or(p.Zone, c.ZoneOf(machine))}, Addr: p.Addr}
-	for _, home := range []*Post{&s.Home, &s.Second} {
+	for _, home := range []*Post{&s.Heir, &s.Home, &s.Second} {
 		if home.Addr == p.Addr {
 			post = home
 		}
@@ -109,8 +109,9 @@ func (s *Slot) findHolder(c *fleet.Config, g *admin.Group, slot int) {
 		s.Holder = *s.postOf(c, admin.Process{Addr: seated})
 	}
 	for _, p := range g.Running() {
-		isHeir := seated == "" && p.Addr == c.Heir(fleet.Voter{Group: g.Number, Slot: slot}) && activityOf(g, p) > Refused
-		if p.Slot == slot && (p.Addr == seated || isHeir) {
+		isHeir := p.Addr == c.Heir(fleet.Voter{Group: g.Number, Slot: slot})
+		isAlone := !s.Home.runs() && !s.Second.runs() && !s.Holder.exists()
+		if p.Slot == slot && (p.Addr == seated || seated == "" && activityOf(g, p) > Refused && (isHeir || isAlone)) {
 			s.Holder = s.add(c, g, p)
 		}
 	}

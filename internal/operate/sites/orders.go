@@ -108,6 +108,8 @@ func (o *Operator) recover(ctx context.Context, l *Layout, group int) error {
 	} else if part.Lossy && !part.InDoubt {
 		if err := o.confirmed.checkWitness(l, part); err != nil {
 			return err
+		} else if err := o.checkHeirsMet(ctx, l, l.group(group)); err != nil {
+			return err
 		}
 		part.EndsErasUpTo = o.confirmed.lastEras
 	}

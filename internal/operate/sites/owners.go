@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/store/witness"
 )
 
 // checkHeldBack returns an error unless the old witness will wait for the zone that goes on. Only one that has no quorum
@@ -29,15 +31,62 @@ func (l *Layout) needsSecondZone(witness *Group) bool {
 // checkAllHear returns an error unless each of the old witness's voters outside the second zone has a part in its restart.
 // A disk that missed it could later tell the second zone that nothing has happened, just as a restored one would.
 func (l *Layout) checkAllHear(witness *Group, survey *orders.Plan) error {
-	for slot, s := range witness.Slots {
-		at := s.place()
-		hasOnePlace := !s.Second.exists() && l.config.Heir(witness.voter(slot)) == ""
-		isKnown := s.Voter.exists() || s.Holder.exists() || hasOnePlace
-		switch {
-		case survey.Slots[slot].Condition == evidence.Current, at.In(l.Crossing.Second):
-		case !isKnown || !at.runs() || l.isLost(at):
-			return admin.Permanent(fmt.Errorf("the latest disk of %v, on %s or its heir's or stand-in's host, would not hear that %s is given up, and could help it to serve old data. "+
+	for slot := range witness.Slots {
+		if at := l.unheardPlace(witness, slot, survey.Slots[slot]); at.exists() {
+			return admin.Permanent(fmt.Errorf("the latest disk of %v may be on %s, where it would not hear that %s is given up, and could help it to serve old data. "+
 				"Start that host, or switch %[3]s off and see `muster recover --all`. After that, run this again", witness.voter(slot), at.Name, l.Crossing.Second))
+		}
+	}
+	return nil
+}
+
+// unheardPlace returns a silent place, outside the second zone, that may have a slot's latest disk.
+// The second zone can pass a slot on alone, so a disk that is current by the survey only shows that no later one has answered.
+func (l *Layout) unheardPlace(witness *Group, slot int, surveyed orders.PlanSlot) Post {
+	s, isCurrent := witness.Slots[slot], surveyed.Condition == evidence.Current
+	hasOnePlace := !s.Second.exists() && !s.Heir.exists()
+	isKnown := s.Voter.exists() || s.Holder.exists() || hasOnePlace
+	// A stand-in is seated only after the mark, and a home that is marked lost does not speak for its zone.
+	hasStandIn := l.isLost(s.Home) && s.Second.exists() && (!s.Heir.exists() || surveyed.Process.Addr != s.Heir.Addr)
+	isSilent := func(p Post) bool { return p.exists() && !p.In(l.Crossing.Second) && !p.runs() }
+	switch at := s.place(); {
+	case !isCurrent && !at.In(l.Crossing.Second) && (!isKnown || !at.runs() || l.isLost(at)):
+		return at
+	case isSilent(s.Home) && !hasStandIn && !(isCurrent && hasOnePlace):
+		return s.Home
+	case isSilent(s.Second) && !l.isLost(s.Home):
+		return s.Second
+	case isSilent(s.Heir) && !witness.runsOn(s.Heir.Name): // a host that runs starts any heir that has files
+		return s.Heir
+	}
+	return Post{}
+}
+
+// runsOn reports whether some process of a group answers on a host.
+func (g *Group) runsOn(host string) bool {
+	return g.count(func(s Slot) bool {
+		return slices.ContainsFunc(append(s.posts(), s.Heir), func(p Post) bool { return p.Name == host && p.runs() })
+	}) > 0
+}
+
+// mustHear reports whether the loss of the second zone needs a sign of life from the host of one of a witness's heirs.
+// An idle host listens nowhere, so it is given one of that witness's stand-ins.
+func (l *Layout) mustHear(g *Group, host string) bool {
+	return witness.Is(g.Number) && g.Condition < Electing && l.hasLostOneOfTwo() && l.Sites[l.Crossing.Second] == fleet.Lost &&
+		!g.runsOn(host) && g.count(func(s Slot) bool { return s.Heir.Name == host }) > 0
+}
+
+// checkHeirsMet returns an error if an heir may run that the look has missed, since a survey would miss it too.
+func (o *Operator) checkHeirsMet(ctx context.Context, l *Layout, witness *Group) error {
+	for slot, s := range witness.Slots {
+		if !s.Heir.exists() || s.Heir.In(l.Crossing.Second) || s.Heir.runs() || s.Heir.Addr == s.Second.Addr {
+			continue
+		}
+		brief, cancel := context.WithTimeout(ctx, admin.LookTime(ctx))
+		_, err := o.client.Status(brief, s.Heir.Addr, witness.Number)
+		cancel()
+		if !admin.IsRefused(err) {
+			return fmt.Errorf("the heir of %v may be running at %s, and its other voters have not heard from it", witness.voter(slot), s.Heir.Addr)
 		}
 	}
 	return nil

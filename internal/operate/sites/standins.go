@@ -155,7 +155,8 @@ func (p *placer) choose(g *Group, home string, places []Place) (_ fleet.Host, fo
 		sameHost, sameZone := fleet.CountNear(place.Host, p.kept[g.Number])
 		partnersHost, _ := fleet.CountNear(place.Host, partner)
 		return []int{
-			oneIf(p.Crossing.Has(home) && place.Zone != home), oneIf(!p.heard[place.Name]), sameHost / fleet.Spare, oneIf(sameZone >= fleet.Spare), sameHost,
+			oneIf(p.Crossing.Has(home) && place.Zone != home), oneIf(sameHost > 0 || !p.mustHear(g, place.Name)),
+			oneIf(!p.heard[place.Name]), sameHost / fleet.Spare, oneIf(sameZone >= fleet.Spare), sameHost,
 			oneIf(p.Sites.Of(place.Host) == fleet.Drained), sameZone, partnersHost, p.load[place.Name],
 		}
 	}
