@@ -8,6 +8,7 @@
  * of the first era, knows of no command, and may reach the west while the true ones are cut off from it.
  * With EMPTY_DISKS, the west's witness may also seat empty processes in its eastern slots, as heirs or on new disks.
  * With SLEEPERS, so many of the witness's eastern hosts may be off. One that misses a take-over is then as good as a copy.
+ * That is any host where a voter that speaks for the east may be, a home's or an heir's, whatever the disks that answer show.
  *
  * A witness of six can spare two voters too. So WEST=3 also covers one that has moved its fourth western voter to a third site. */
 

@@ -81,6 +81,15 @@ var givenUpMutants = []mutant{
 	{"a zone is given up while a witness's disk in the other is off", "operate/sites.TestTheSecondZoneIsNotGivenUpWhileAWitnessVoterInTheFirstIsOff", []edit{
 		{"operate/sites/takeover.go", ", l.checkAllHear(g, part.Survey)", ""},
 	}},
+	{"a zone is given up while the host of a witness's heir is off", "operate/sites.TestATakeOverHearsFromEveryPlaceWhereAWitnessVoterMayBe", []edit{
+		{"operate/sites/owners.go", "case isSilent(s.Heir) && ", "case false && "},
+	}},
+	{"a zone is given up while the home of a witness's heir is off", "operate/sites.TestATakeOverHearsFromEveryPlaceWhereAWitnessVoterMayBe", []edit{
+		{"operate/sites/owners.go", "case isSilent(s.Home) && ", "case false && "},
+	}},
+	{"a voter that no take-over would find speaks for the first zone", "config/fleet.TestOnlyAPlaceThatATakeOverWouldAskSpeaksForTheFirstZone", []edit{
+		{"protocol/roster/places.go", "p.Unlisted == nil ||", "true ||"},
+	}},
 	{"a group goes on before the first zone's witness voters know", "operate/sites.TestNoGroupGoesOnAloneUntilTheFirstZonesWitnessVotersServe", []edit{
 		{"operate/sites/takeover.go", "}, l.checkAllHeard(g)", "}, nil"},
 	}},

@@ -29,6 +29,7 @@ func (c *Config) RollCallPlaces(group int) roster.Places {
 	for _, addrs := range inService { // an operator who marks them all lost has told the second zone to go on
 		if slices.ContainsFunc(addrs, isThere) {
 			places.InFirstZone = func(p roster.Process) bool { return isThere(p.Addr) && !c.IsLost(HostOf(p.Addr)) }
+			places.Unlisted = func(p roster.Process) bool { return !places.InService(p) }
 		}
 	}
 	return places

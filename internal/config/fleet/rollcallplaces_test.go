@@ -32,6 +32,18 @@ func TestAWitnessCountsTheFirstZoneUntilThatIsMarkedLost(t *testing.T) {
 	}
 }
 
+func TestOnlyAPlaceThatATakeOverWouldAskSpeaksForTheFirstZone(t *testing.T) {
+	c, w := crossedBesideSix(), witness.Group(0)
+	slot := slices.IndexFunc(c.row(w), func(addr string) bool { return HostOf(addr) == "u1" })
+	c.Heirs = map[string][]string{GroupLabel(w): make([]string, len(c.row(w)))}
+	c.Heirs[GroupLabel(w)][slot] = "u2:8000"
+	for addr, want := range map[string]bool{c.Addr(w, slot): true, "u2:8000": true, "u2:9000": false} {
+		if c.RollCallPlaces(w).SpeaksForFirstZone(roster.Occupant{Process: roster.Process{Slot: slot, Addr: addr}}) != want {
+			t.Errorf("[stale-read] whether a voter at %s speaks for it should be %v", addr, want)
+		}
+	}
+}
+
 // toThirdZone moves one of a group's voters out of the second of two zones.
 func toThirdZone(c *Config, group int) (*Config, roster.Process) {
 	slot := slices.IndexFunc(c.row(group), func(addr string) bool { return c.HostAt(addr).Zone == c.Crossing().Second })

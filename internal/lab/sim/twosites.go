@@ -95,7 +95,23 @@ func (w *World) lacksFarDisks() bool {
 
 // awaitsVouching reports whether p waits for the first zone, where a witness's voter is on an empty disk beside which no group has served. That takes a recover.
 func (w *World) awaitsVouching(p *Process) bool {
-	isUnvouched := func(s roster.Seat) bool { return s.Voter.Unvouched }
-	return slices.Contains(p.Status().Doubts, evidence.FirstZoneSilent) &&
-		slices.ContainsFunc(w.Witnesses, func(x *Witness) bool { return slices.ContainsFunc(x.Roster().Seats.All(), isUnvouched) })
+	return slices.Contains(p.Status().Doubts, evidence.FirstZoneSilent) && slices.ContainsFunc(w.Witnesses, w.needsUnvouched)
+}
+
+// needsUnvouched reports whether the east lacks three disks, one of them a witness's, if that witness's unvouched voters are left out.
+func (w *World) needsUnvouched(x *Witness) bool {
+	vouched, unvouched, sound := 0, 0, 0
+	for slot, s := range x.Roster().Seats.All() {
+		if s.Voter.Unvouched {
+			unvouched++
+		} else if slot >= easternSlots && slot != roster.SixthSlot {
+			vouched++
+		}
+	}
+	for slot := range easternSlots {
+		if w.Sound(slot) {
+			sound++
+		}
+	}
+	return unvouched > 0 && (vouched == 0 || vouched+sound < 3)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/evidence"
@@ -85,4 +86,49 @@ func TestNoGroupGoesOnAloneUntilTheFirstZonesWitnessVotersServe(t *testing.T) {
 	w.Slots[slices.IndexFunc(w.Slots, func(s Slot) bool { return s.Home.In("east") })].Voter = Post{}
 	_, err := l.NextAfterLoss(groups[0])
 	wantError(t, err, "may not have stored")
+}
+
+// besideHeirs returns a fleet that has lost the west, and a witness whose eastern slots have heirs on idle hosts, and current disks at home.
+func besideHeirs(t *testing.T) (l *Layout, w *Group, eastern []*Slot, survey *orders.Plan) {
+	l, survey = inTwoZones(t).darken("west", true).with("west", fleet.Lost), new(orders.Plan)
+	l.Urgent, l.Confirmed, w = true, true, l.Groups[0]
+	for slot := range w.Slots {
+		if s := &w.Slots[slot]; s.Home.In("east") {
+			idle := fleet.Host{Name: "heir-of-" + s.Home.Name, Zone: "east"}
+			l.Places = append(l.Places, Place{Host: idle, ForWitnesses: true})
+			s.Heir, survey.Slots[slot].Condition = Post{Host: idle, Addr: idle.Name + ":7000"}, evidence.Current
+			eastern = append(eastern, s)
+		}
+	}
+	return l, w, eastern, survey
+}
+
+func TestATakeOverHearsFromEveryPlaceWhereAWitnessVoterMayBe(t *testing.T) {
+	l, w, eastern, survey := besideHeirs(t)
+	wantError(t, l.checkAllHear(w, survey), eastern[0].Heir.Name+" may have the latest disk")
+	wantError(t, l.with(eastern[0].Heir.Name, fleet.Lost).checkAllHear(w, survey), eastern[0].Heir.Name)
+	for _, s := range eastern {
+		s.Heir.Activity, s.Home.Activity = Claiming, Silent // the heirs' disks may be the old ones
+		s.Holder = s.Heir
+	}
+	wantError(t, l.checkAllHear(w, survey), eastern[0].Home.Name+" may have the latest disk")
+	for _, s := range eastern {
+		s.Home.Activity = Refused
+	}
+	require.NoError(t, l.checkAllHear(w, survey))
+	eastern[0].Second = Post{Host: fleet.Host{Name: "target", Zone: "east"}, Addr: "target:7000"}
+	wantError(t, l.checkAllHear(w, survey), "target may have the latest disk")
+}
+
+func TestAnIdleHeirsHostIsHeardThroughAStandIn(t *testing.T) {
+	l, w, eastern, survey := besideHeirs(t)
+	l = l.lose("west")
+	require.NoError(t, l.checkAllHear(w, survey))
+	l.each(func(_ *Group, _ int, s *Slot) {
+		if s.Second.Name == eastern[0].Heir.Name {
+			s.Second.Activity = Silent
+		}
+	})
+	_, err := l.NextAfterLoss(w)
+	wantError(t, err, "would not hear")
 }

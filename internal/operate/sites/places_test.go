@@ -153,3 +153,16 @@ func TestAPlansNameEndsOnceTheZoneHasBeenBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterByHandCountsWhileItsGroupShowsNoRoster(t *testing.T) {
+	l := inTwoZones(t).darken("west", true).with("west", fleet.Lost)
+	g := l.group(0)
+	slot := slices.IndexFunc(g.Slots, func(s Slot) bool { return s.Home.Zone == "east" })
+	g.Slots[slot].Home.Activity = Silent
+	moved := admintest.Healthy()[slot]
+	moved.Addr, moved.Status.State, moved.Status.Role, moved.Status.Roster = "x1:7000", voter.NoQuorum, voter.NoRole, nil
+	g.Slots[slot].findHolder(l.config, admin.GroupFromAnswers(0, l.config.Peers(0), []admin.Answer{moved}), slot)
+	if l.awake(g) != 3 || l.checkRunning(g) != nil {
+		t.Errorf("%d are awake, and %v", l.awake(g), l.checkRunning(g))
+	}
+}

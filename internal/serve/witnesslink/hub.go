@@ -37,7 +37,7 @@ type Config struct {
 	// Check, if set, returns an error if a client must take no word from a witness with these members.
 	// It is asked at every reply, since its answer may change while a link is open.
 	Check func(members []roster.Process) error
-	// Lost, if set, is called now and then while a client has no link to a witness. See [Client.Suggest].
+	// Lost, if set, is called now and then while a client has no link to a witness's leader. See [Client.Suggest].
 	Lost func(w int)
 	// Seen, if set, is told the client addresses of a witness's members whenever those change. A later process can suggest them.
 	Seen func(w int, addrs []string)
