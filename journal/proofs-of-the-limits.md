@@ -64,6 +64,11 @@ In one run the other zone is destroyed. In the other it is only cut off, and thi
 Nor can a command tell those runs apart, so whatever lets each zone go on in the first lets both go on across a cut.
 Test: `TestTheLargerOfTwoZonesSavesNoWriteThatTheSmallerHasNotHeardOf`.
 
+## A restored witness beside a zone that was given up
+
+In one run the second zone is given up, and some of the first zone's disks are put back to the cut. In the other the power failed at the cut. [The proof](bugs/heirs-brought-a-zone-that-was-given-up-back.md#what-is-left) says which disks that takes. A tester (a model) checked it.
+Test: the case "most of the first site is copied, a witness's disk too" of `TestMutants` in `spec`.
+
 ## Disks that turn up after their loss was confirmed
 
 In one run a client has been told that a lost session does not exist, and has acted on that. In the other nobody asked. A read leaves no trace, so the disks and records are the same in both, and promise 2 forbids the session's return in the first. Its aliases may also have gone to other sessions.

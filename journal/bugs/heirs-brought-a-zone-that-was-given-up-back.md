@@ -39,8 +39,33 @@ A promise is not yet the new era's log, so `checkAllHeard` lets no group go on u
 
 **Tests.** `TestTheSecondZoneIsNotGivenUpWhileAWitnessVoterInTheFirstIsOff`, `TestNoGroupGoesOnAloneUntilTheFirstZonesWitnessVotersServe`, and the model with `SLEEPERS`.
 
+## Heirs that missed the take-over
+After that fix this file said that it now took a witness's disk that is restored. That was wrong, as another tester (a model) showed, three times in three, with one restored data host.
+Both of the witness's hosts in the first zone were off while their heirs were seated and vouched for. The link was cut, the heirs' hosts went off, and the homes booted. The take-over saw only the homes' old rosters, and took those disks for current. Later the heirs spoke for the first zone.
+
+**Cause.** The second zone can pass a slot on alone. So "current" in a survey of the first means only that no later disk has answered. The same holds the other way round, for old heirs beside homes that are off.
+
+**Fix.** Two rules make the sets meet.
+
+- `unheardPlace` refuses a take-over while any place of such a slot is silent: its home, its heir's host, or the target of a move. An idle host listens nowhere, and a refused connection may only mean that `muster up` is not running. So the take-over puts one of the witness's stand-ins there. If that answers, the host has also started any heir that has files.
+- A voter at any other address does not speak for the first zone, since no take-over would look there.
+
+| rejected, by reading | why |
+|---|---|
+| vouch for an heir only once the other voter has stored its seat | that voter must itself be vouched for, as the tester noted, or two heirs vouch for each other. Then both heirs stay unvouched while both homes are dead, and every power cut takes a `recover` |
+| trust a voter that has run all along | it may have been cut off from the second zone while the groups were not |
+| ask the data voters whom they last saw in the witness | nothing makes those in the first zone hear of a seat before it is vouched for |
+
+A first version refused at once when that stand-in was silent. On real processes `recover --all` then had too few of the witness's processes, since the other stand-ins still stood by. Now the command asks for `site lose` of that host, as it does for a home, and refuses once they all run.
+
+**Cost.** If the second zone is lost while one such host is down, even an idle one or a home whose heir serves, it takes `recover --all`. The rule takes a removal of such a host for the operator's word that its disks are gone, and takes a host that runs a stand-in to have its heir's disk mounted.
+
+**Tests.** `TestATakeOverHearsFromEveryPlaceWhereAWitnessVoterMayBe`, `TestAnIdleHeirsHostIsHeardThroughAStandIn`, `TestOnlyAPlaceThatATakeOverWouldAskSpeaksForTheFirstZone`, and the model with `SLEEPERS`.
+
 ## What is left
-It now takes a witness's disk that is restored. Call the first zone's data hosts D1 to D3, and the witness's U1 and U2. The link is cut at time t.
+A witness's disk that is restored, beside restored data disks, is [a limit](../../docs/limits.md#a-restored-witness-beside-a-zone-that-was-given-up). That tester checked this proof, and found it sound.
+
+Call the first zone's data hosts D1 to D3, and the witness's U1 and U2. The link is cut at time t.
 
 - In one run the second zone is given up, and the first saves a write. The power fails there, U1 and some data hosts are put back to t, the others stay dark, and the link is mended.
 - In the other the power fails at t, the same hosts boot, and the link is mended.
@@ -48,6 +73,3 @@ It now takes a witness's disk that is restored. Call the first zone's data hosts
 Every process that runs finds the same bytes and hears the same messages in both. The fleet must not serve in the first. In the second it must, if the dark hosts are ones that it promises to do without.
 That is so with U2 alone dark, by the promise of [six slots](../six-slots.md), which leaves no rule that is safe against U1 and all the data hosts that run. With D2 and D3 marked lost at t, as `site lose` promises to allow, those are U1 and D1.
 With U2 and D3 both dark and unmarked, no document promises a restart. A rule could wait there, and would then take three restored data hosts and not two, which one snapshot of a zone gives just as easily.
-
-One more case comes from reading. The second zone can seat an heir in the first while both of the witness's voters there are cut off from it, and the groups' are not. If that heir's host is then off during the take-over, neither of those two knows of it.
-The likely fix is to vouch for an heir only once the first zone's other voter has stored its seat. It would leave the heir unvouched while that voter is down, and has not been modelled or tried.

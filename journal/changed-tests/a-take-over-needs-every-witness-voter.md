@@ -8,3 +8,5 @@ Two tests of `operate/sites` had a take-over go on while such a voter was silent
 | `TestATakeOverWakesOnlyTheStandInsThatItNeeds` | in the case of west and `e0`, has only that host's data voters down |
 
 `TestTheSecondZoneIsNotGivenUpWhileAWitnessVoterInTheFirstIsOff` and `TestNoGroupGoesOnAloneUntilTheFirstZonesWitnessVotersServe` insist that the old cases are refused.
+
+A tester (a model) read this change, and found the tests as strict as before.

@@ -5,3 +5,6 @@ That is [the documented wait](../../docs/operate/two-zones.md#losing-one), which
 
 `awaitsVouching` now lets a group with no leader rest, and has the operator recover it, only if a process gives that reason and a witness's roster has an unvouched voter. The group must then serve, and no check of safety has changed.
 At the commit where the seed failed, it then passes by that `recover`.
+
+A tester (a model) read this change, and found it weaker for liveness: any unvouched voter excused the wait, whether or not the wait was necessary.
+So `needsUnvouched` now also requires that the witness has no vouched voter in the first zone, or that those and the group's sound disks there are fewer than three. Nobody else has read that yet.

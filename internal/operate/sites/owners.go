@@ -33,15 +33,11 @@ func (l *Layout) needsSecondZone(witness *Group) bool {
 func (l *Layout) checkAllHear(witness *Group, survey *orders.Plan) error {
 	for slot := range witness.Slots {
 		if at := l.unheardPlace(witness, slot, survey.Slots[slot]); at.exists() {
-			return admin.Permanent(l.errUnheard(witness, at))
+			return admin.Permanent(fmt.Errorf("%s may have the latest disk of %v, which would not hear that %s is given up, and could help it to serve old data. "+
+				"Start that host, or switch %[3]s off and see `muster recover --all`. After that, run this again", at.Name, witness.voter(slot), l.Crossing.Second))
 		}
 	}
 	return nil
-}
-
-func (l *Layout) errUnheard(witness *Group, at Post) error {
-	return fmt.Errorf("%s may have the latest disk of a voter of %v, which would not hear that %s is given up, and could help it to serve old data. "+
-		"Start that host, or switch %[3]s off and see `muster recover --all`. After that, run this again", at.Name, witness, l.Crossing.Second)
 }
 
 // unheardPlace returns a silent place, outside the second zone, that may have a slot's latest disk.

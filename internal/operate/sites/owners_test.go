@@ -91,7 +91,7 @@ func TestNoGroupGoesOnAloneUntilTheFirstZonesWitnessVotersServe(t *testing.T) {
 // besideHeirs returns a fleet that has lost the west, and a witness whose eastern slots have heirs on idle hosts, and current disks at home.
 func besideHeirs(t *testing.T) (l *Layout, w *Group, eastern []*Slot, survey *orders.Plan) {
 	l, survey = inTwoZones(t).darken("west", true).with("west", fleet.Lost), new(orders.Plan)
-	l.Urgent, l.Confirmed, w = true, true, l.Groups[0]
+	l.Urgent, w = true, l.Groups[0]
 	for slot := range w.Slots {
 		if s := &w.Slots[slot]; s.Home.In("east") {
 			idle := fleet.Host{Name: "heir-of-" + s.Home.Name, Zone: "east"}
@@ -124,11 +124,9 @@ func TestAnIdleHeirsHostIsHeardThroughAStandIn(t *testing.T) {
 	l, w, eastern, survey := besideHeirs(t)
 	l = l.lose("west")
 	require.NoError(t, l.checkAllHear(w, survey))
-	l.each(func(_ *Group, _ int, s *Slot) {
-		if s.Second.Name == eastern[0].Heir.Name {
-			s.Second.Activity = Silent
-		}
-	})
-	_, err := l.NextAfterLoss(w)
-	wantError(t, err, "would not hear")
+	l = l.lose(eastern[0].Heir.Name) // its stand-in moves, so that `muster recover` has enough processes
+	if steps := follow(t, w, l.NextAfterLoss); steps[len(steps)-1].Action != Recover {
+		t.Errorf("the steps are %+v", steps)
+	}
+	wantError(t, l.checkAllHear(w, survey), "would not hear")
 }

@@ -86,9 +86,7 @@ func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
 // nextToRestart wakes no empty process until every slot has one, and leaves a witness alone that can restart by itself.
 func (l *Layout) nextToRestart(g *Group) (Step, error) {
 	for slot, s := range g.Slots {
-		if post := l.refuge(s); !post.runs() && l.Confirmed && post.exists() && l.mustHear(g, post.Name) { // marking it lost would not help
-			return Step{}, l.errUnheard(g, post)
-		} else if !post.runs() {
+		if post := l.refuge(s); !post.runs() {
 			return Step{}, errSilent(g, slot, post)
 		}
 	}
