@@ -273,3 +273,17 @@ func TestAGroupMakesNoRecordAtAWitnessThatWasGivenUp(t *testing.T) {
 		z.Await("it has two again", func() bool { return len(z.Roster().Records) == 2 })
 	})
 }
+
+func TestOpenBugARestoredWitnessHostRevivesAZoneThatWasGivenUp(t *testing.T) {
+	showsOpenBug(t, "the zone that was given up has a leader that lacks a saved write", func(w *World) bool {
+		z := newTwoZones(w)
+		z.cutApart()
+		z.giveUpWest()
+		kill(z.east...)
+		z.mendLink()
+		for _, i := range onHosts(2, 1) {
+			z.east[i].RestartOn(z.old[i])
+		}
+		return z.Within(time.Minute, someoneLeads(w)) && ask(w, w.Leader(), get("alone")).Status == session.NotFound
+	})
+}

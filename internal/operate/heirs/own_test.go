@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/admintest"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
@@ -100,4 +101,12 @@ func TestAHostThatWasDownInAShrinkForgetsItsHeir(t *testing.T) {
 			t.Errorf("it would start after a grow: %v; its host still runs it: %v", !isKept, isKept)
 		}
 	}
+}
+
+// The host reads no file between the shrink and the grow, so the one that it finds has the group, as before.
+func TestOpenBugAHostThatMissesAShrinkAndAGrowResumesItsOldHeir(t *testing.T) {
+	k, regrown := keeping(t)
+	k.Runs = func(fleet.Voter) bool { return false }
+	k.forgetRetired(regrown)
+	openbug.Shows(t, startsAtBoot(regrown), "the heir starts on the files of the retired group")
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 func TestANetworkFileSystemIsKnownByItsExportOnEveryMachine(t *testing.T) {
@@ -19,4 +21,12 @@ func TestANetworkFileSystemIsKnownByItsExportOnEveryMachine(t *testing.T) {
 			t.Errorf("device 0:%d is %q, want %q", minor, got, want)
 		}
 	}
+}
+
+func TestOpenBugOneVolumeUnderTwoNamesCountsTwice(t *testing.T) {
+	export := func(source string) string {
+		return exportOf("30 22 0:52 / /data rw - nfs4 "+source+" rw,addr=10.0.0.9\n", unix.Mkdev(0, 52))
+	}
+	byName, byAddress := export("nas:/muster"), export("10.0.0.9:/muster")
+	openbug.Shows(t, byName != byAddress, "one volume is %q on one machine, and %q on another", byName, byAddress)
 }

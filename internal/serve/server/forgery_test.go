@@ -3,16 +3,19 @@ package server
 import (
 	"bufio"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/serve/courier"
 )
@@ -80,4 +83,26 @@ func TestOnlyAGroupsKeyHasAParcelReadAndOnlyAFewAtOnce(t *testing.T) {
 	if strings.Join(got, " ") != strings.Repeat("100 ", maxArrivals)+"503" {
 		t.Errorf("unfinished parcels from one group got %v", got)
 	}
+}
+
+// The second server is another voter of the group, to which the first has passed the headers on.
+func TestOpenBugTheSignatureOfACallOfTopIsGoodAgainAtAnotherVoter(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	key, err := g.fleet.OperatorKey()
+	g.must(err)
+	digest := sha256.Sum256(nil)
+	r := httptest.NewRequest("GET", adminapi.TopPath+"?by=key&for=2s", nil)
+	r.Header.Set(adminapi.DigestHeader, hex.EncodeToString(digest[:]))
+	r.Header.Set(adminapi.SignatureHeader, hex.EncodeToString(g.fleet.SignCall(key, fleet.Call{URI: r.URL.RequestURI(), Digest: digest[:]})))
+	isOperatorsAt := func(slot int) bool {
+		credentials, err := g.fleet.Credentials(0, slot)
+		g.must(err)
+		s := &server{cfg: g.config(slot), credentials: credentials}
+		_, signer := s.signedDigest(r)
+		return signer != nil
+	}
+	if !isOperatorsAt(0) {
+		t.Fatal("the operator's own call is refused")
+	}
+	openbug.Shows(t, isOperatorsAt(1), "a repeat of the call passes for the operator's")
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 // The model is one leader, for an hour in which a steady number of aliases is replaced each second.
@@ -80,4 +82,13 @@ func TestASweepHurriesOnlyOnceItHasFallenBehind(t *testing.T) {
 			t.Errorf("with %d%% unused it checks %d at once, want %d", unused, got, want)
 		}
 	}
+}
+
+func TestOpenBugALargeGroupKeepsAnUnusedAliasForOverTenSeconds(t *testing.T) {
+	const inUse = 1_000_000
+	var p planner
+	swept := time.Unix(0, 0)
+	p.rest(inUse, 0, swept)
+	extent, _ := p.choose(survey{reserved: inUse + 1, unused: 1, untidy: []int{0}}, swept.Add(30*time.Second))
+	openbug.Shows(t, extent == nothing, "a group with %d reservations is not swept again within 30 s", inUse)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/session"
 )
@@ -60,4 +61,33 @@ func TestASweepThatIsFarBehindFreesAPoolsValuesOnAllItsConnections(t *testing.T)
 		}
 		break
 	}
+}
+
+// A countingLeader counts the commands that it is sent.
+type countingLeader struct {
+	crowdedLeader
+	commands int
+}
+
+func (l *countingLeader) Write(commands []byte) (int, error) {
+	l.commands += strings.Count(string(commands), "SESSION.REVOKE") + strings.Count(string(commands), "ALIAS.RELEASE")
+	l.waves = map[string]*sync.WaitGroup{"SESSION.REVOKE": {}, "ALIAS.RELEASE": {}}
+	for _, wave := range l.waves {
+		wave.Add(1)
+	}
+	return l.crowdedLeader.Write(commands)
+}
+
+// That is why a pool's leader frees only so many values a second.
+func TestOpenBugASweepTakesTwoWritesForEachValue(t *testing.T) {
+	const values = 1024
+	idle, _ := net.Pipe()
+	leader := &countingLeader{crowdedLeader: crowdedLeader{Conn: idle}}
+	m := routes.NewMap([]routes.Route{{Members: [fleet.Slots]string{"leader:1"}}})
+	s := newSweeper(Config{Routes: func() *routes.Map { return m }})
+	s.kept[0] = &link{connect: func(context.Context) (net.Conn, error) { return leader, nil }}
+	if err := s.free(t.Context(), s.kept[0], make([]reservation, values)); err != nil {
+		t.Fatal(err)
+	}
+	openbug.Shows(t, leader.commands == 2*values, "freeing %d values takes %d writes", values, leader.commands)
 }

@@ -3,6 +3,8 @@ package session
 import (
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 // massExpiry returns a store in which half as much again as MaxFeedBytes has just expired,
@@ -71,4 +73,20 @@ func TestALateUnsubscribeCannotUndoALaterSubscribe(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOpenBugDroppingAConsumerFreesAllItsEventsInOneTurn(t *testing.T) {
+	const events = 50_000
+	s, name := New(), []byte("stopped")
+	do(s, Op{Kind: Subscribe, Key: name})
+	for i := range events {
+		create(s, i, 1, time.Second)
+	}
+	for s.feed.end() < events {
+		s.Advance(s.Now() + time.Second)
+	}
+	before := s.feed.first
+	do(s, Op{Kind: Unsubscribe, Key: name})
+	freed := s.feed.first - before
+	openbug.Shows(t, freed == events, "one op frees %d events", freed)
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -28,4 +29,14 @@ func TestALargerEventBufferCountsTowardTheStoreAndOutlastsAFounding(t *testing.T
 	if dropped := s.TakeDropped(); dropped != 0 || s.SelectedBytes() < 47<<20 {
 		t.Errorf("[diverged] the founding has dropped %d events, and kept %d bytes", dropped, s.SelectedBytes())
 	}
+}
+
+func TestOpenBugSelectedEventsTakeMemoryThatNoLimitCounts(t *testing.T) {
+	s := New()
+	s.RaiseLevel(NewestLevel)
+	selectFor(s, "stopped", "", AllEvents)
+	for range 30 {
+		do(s, Op{Kind: Set, Key: key(0), Value: make([]byte, MaxValue)})
+	}
+	openbug.Shows(t, s.Memory() < s.SelectedBytes()/2, "a store that holds %d bytes of events counts %d", s.SelectedBytes(), s.Memory())
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
@@ -287,4 +288,16 @@ func TestAWitnessBelowTheirLevelNeitherInvitesNorLogsConsumers(t *testing.T) {
 			t.Errorf("at level %d it answers %v, invites them: %v, and logs them: %v", level, reply.Status, reply.KeepsConsumers(), logged)
 		}
 	}
+}
+
+func TestOpenBugALossAmongOverAThousandConsumersTellsANewOne(t *testing.T) {
+	latest, s := storeThatNamesConsumers(), storeThatNamesConsumers()
+	for mark := range uint64(maxLostMarks) {
+		latest.lostConsumers.marks = append(latest.lostConsumers.marks, mark)
+	}
+	subscribeToBoth(latest, "lost")
+	s.AccountForConsumers(s.LossCeiling(), latest.LossCeiling(), latest.KnownConsumers(), true, true)
+	subscribeToBoth(s, "new")
+	missed := do(s, Op{Kind: Expired, Fence: AnyAnchor, Key: []byte("new"), Limit: MaxPage}).N
+	openbug.Shows(t, missed > 0, "a consumer that has never subscribed before has missed %d events", missed)
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 func TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong(t *testing.T) {
@@ -181,4 +183,14 @@ func TestBelowLevel4ARevocationLeavesAGreaterFloorAsItIs(t *testing.T) {
 	if got := s.FloorsAbove([]Floor{{}}); !slices.Equal(got, []Floor{{Token: Marker(1 << 40)}}) {
 		t.Errorf("the floors are %v", got)
 	}
+}
+
+// Key 1 stands for a session of an intact group, which has the alias before and after the recovery.
+func TestOpenBugARecoveredGroupRefusesAnAliasThatAnIntactSessionCarries(t *testing.T) {
+	s := New()
+	expectStatus(t, s, &Op{Kind: Reserve, Key: key(0), Value: key(1)}, OK)
+	lookUp := Op{Kind: Resolve, Key: key(0)}
+	expectStatus(t, s, &lookUp, OK)
+	s.CloseAliases(0, 7, 0)
+	openbug.Shows(t, do(s, lookUp).Status == AliasesClosed, "the look-up waits for a repair that needs every group")
 }

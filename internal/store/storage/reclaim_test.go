@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -495,4 +496,27 @@ func TestNoLogIsGivenUpForACopyThatHasYetToReachTheDevice(t *testing.T) {
 			t.Fatalf("[lost-write] seed %d: %q were left, and the damage is %v", seed, left, c.Damage)
 		}
 	}
+}
+
+func TestOpenBugAnotherProgramTakesTheRoomThatWasKeptForARestart(t *testing.T) {
+	disk := memfs.New()
+	start := func(seed uint64, meanwhile func()) error {
+		d := open(disk, "data", seed)
+		d.RestartBytes = 1 << 20
+		d.FreeRestartRoom()
+		check(t, d.Reclaim(anyLogCovers))
+		meanwhile()
+		own, err := d.Begin([]byte("manifest"))
+		if err != nil {
+			return err
+		}
+		defer own.Close()
+		check(t, own.Reset(snapshot(storage.EntryID{Term: 1, Index: 3}), storage.Record{Term: 1}))
+		return own.Prune(false)
+	}
+	fill := func() { disk.Limit("data", disk.Usage("data")) }
+	check(t, start(0, func() {}))
+	fill()
+	err := start(1, fill)
+	openbug.Shows(t, errors.Is(err, syscall.ENOSPC), "a restart that has freed its room gets %v", err)
 }
