@@ -72,6 +72,7 @@ and for [each series of runs](runs).
 - [shipped](shipped.md): Running the image and the unit
 - [simulator](simulator.md): The simulator: what it is made of, what it found, and what it does not find
 - [test-tiers](test-tiers.md): Three tiers of tests
+- [the-known-failures-of-release-7](the-known-failures-of-release-7.md): What is left of the known failures of release 7
 - [weakened-promises](weakened-promises.md): Promises that had become weaker by 85a9e87a
 
 ## Hosts and their files

@@ -60,6 +60,6 @@ which left it below where it began. A voter does one more `stat` a second. On th
 
 - A host that has no `muster up`, only `muster serve`, takes what commands push and fetches nothing.
 - A revoked host still knows its groups' keys and the key for hints, until those are rotated, as `host remove` does. Clients trust its certificates until the authority is ([more](stolen-keys.md)).
-- Two operators who begin to rotate the authority [take turns](bugs/two-operators-in-one-instant.md). If they reach no voter of group 0 in common, they make two successions, which no `apply` can join. The hosts that took the wrong one must lose all but `data/`, and join again.
+- Two operators who begin to rotate the authority [take turns](bugs/two-operators-in-one-instant.md). A turn [needs a majority of group 0](bugs/two-operators-make-two-authorities.md). If they do without one by `--offline`, they make two successions, which no `apply` can join. The hosts that took the wrong one must lose all but `data/`, and join again.
 - The history grows by a line with each change, and is never cut.
 - A command that reaches no host signs on what its folder knows. That is a split if the folder was old. A change that outranks [needs a majority](bugs/rotate-operator-takes-the-fleet-back.md).

@@ -43,7 +43,7 @@ The group must tell a consumer whose confirmed subscription was lost. So it can 
 | The backup is by an earlier release | As above: its manifest is the same whichever formation it is of |
 | The group or a witness is below level 7 | The record has only the count, and a new consumer in its place gives the same count |
 
-Two more cases are not forced. So they are [known issues](../../docs/known-issues.md#other-bugs-that-have-no-test-yet): a needless listing, which [the contract](#a-count-is-no-proof) allows.
+Two more cases are not forced. So they are [known issues](../../docs/known-issues.md#after-some-losses-every-new-consumer-lists-its-prefix): a needless listing, which [the contract](#a-count-is-no-proof) allows.
 
 | case | what would close it |
 |---|---|

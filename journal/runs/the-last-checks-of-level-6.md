@@ -27,3 +27,7 @@ All ran on a real disk, on one machine of 32 cores at load averages of 100 to 50
 | 740007332 | `TestRandomWithWitnesses` | a known issue: a lossy `recover` applied a refused write |
 | 740006231 | `TestRandomWithWitnesses` | the simulated operator, who named a live witness as dead |
 | 740007872 | `TestRandomRollbacksOfWitnesses` | the product: `Plan.LosesNothing` accepted a stale log that fitted rolled-back witnesses, though four disks had a later era. Treating diverged logs as a loss is untried |
+
+## Seed 740008152, tried again at level 8
+It now passes, but any change sends a seed down another path. So a script restarted three voters, of which one shared a slow disk with three more processes. It had seven kinds of slowness, two seeds each, and no load.
+Each run elected a leader, after 80 s to eight minutes. That shows neither the bug nor a fix, so it stays [a known issue](../../docs/known-issues.md#unexplained-stalls) with no test.

@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -274,8 +275,10 @@ func TestAGroupMakesNoRecordAtAWitnessThatWasGivenUp(t *testing.T) {
 	})
 }
 
-func TestOpenBugARestoredWitnessHostRevivesAZoneThatWasGivenUp(t *testing.T) {
-	showsOpenBug(t, "the zone that was given up has a leader that lacks a saved write", func(w *World) bool {
+// This is a limit: see docs/limits.md.
+func TestARestoredWitnessHostRevivesAZoneThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	_, err := Play(Options{Seed: 1}, func(w *World) {
 		z := newTwoZones(w)
 		z.cutApart()
 		z.giveUpWest()
@@ -284,6 +287,8 @@ func TestOpenBugARestoredWitnessHostRevivesAZoneThatWasGivenUp(t *testing.T) {
 		for _, i := range onHosts(2, 1) {
 			z.east[i].RestartOn(z.old[i])
 		}
-		return z.Within(time.Minute, someoneLeads(w)) && ask(w, w.Leader(), get("alone")).Status == session.NotFound
+		z.Require("there is a leader", z.Within(time.Minute, someoneLeads(w)))
+		z.Require("it lacks a saved write", ask(w, w.Leader(), get("alone")).Status == session.NotFound)
 	})
+	require.NoError(t, err)
 }

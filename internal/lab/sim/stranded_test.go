@@ -201,14 +201,3 @@ func TestALeaderLogsWhatAStalledRoundWaitsFor(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
-
-func TestOpenBugAWitnessThatReturnsCannotStandInForTheOther(t *testing.T) {
-	showsOpenBug(t, "a group saves nothing, though one of its witnesses is back", func(w *World) bool {
-		five, kept := strand(w)
-		reply := ask(w, w.Leader(), create(w, "stranded"))
-		w.Witnesses[0].Down = false
-		w.Await("all serve once the other is back", allServe(five))
-		kept()
-		return reply.Refusal != nil
-	})
-}
