@@ -8,7 +8,7 @@ These are the rest, in whole or in part. This comes from reading the changelog, 
 |---|---|
 | **Losses and wrong answers** | |
 | A late founding, or a group that has lost all its records while its parcel travels, [may give a hash slot two owners](ownership.md) | A model or a scenario. It comes only from reading |
-| On one overloaded core, a dead Nudsf callback [cost a sound one a third of its notices](bugs/a-failing-callback-slowed-a-sound-one.md) | A run with a control. The changelog calls it fixed |
+| On one overloaded core, a dead Nudsf callback [cost a sound one over a third of its notices](bugs/a-failing-callback-slowed-a-sound-one.md) | A run with a control. The changelog calls it fixed |
 | Three live fast clocks, or a leader's fast monotonic clock, end sessions early. [Outages make expiry late](../docs/evidence/promises.md) | An entry in the limits. The page on sessions says "never early" |
 | [A false word](../docs/concepts/safety.md) to `recover --not-restored` or `migrate` loses writes. So does losing a zone that was allowed three voters, which `status` does not judge while a pod is down | Entries in the limits, and that verdict |
 | `muster up` in a copy of the folder from before the forming [starts an empty fleet](bugs/form-over-a-formed-fleet.md), if all else is lost | A sentence in the limit on `form` |
