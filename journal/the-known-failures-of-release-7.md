@@ -9,12 +9,11 @@ These are the rest, in whole or in part. This comes from reading the changelog, 
 | **Losses and wrong answers** | |
 | A late founding, or a group that has lost all its records while its parcel travels, [may give a hash slot two owners](ownership.md) | A model or a scenario. It comes only from reading |
 | On one overloaded core, a dead Nudsf callback [cost a sound one over a third of its notices](bugs/a-failing-callback-slowed-a-sound-one.md) | A run with a control. The changelog calls it fixed |
-| Three live fast clocks, or a leader's fast monotonic clock, end sessions early. [Outages make expiry late](../docs/evidence/promises.md) | An entry in the limits. The page on sessions says "never early" |
+| Three live fast clocks, or a leader's fast monotonic clock, end sessions early. [Outages make expiry late](../docs/evidence/promises.md) | An entry in the limits. |
 | [A false word](../docs/concepts/safety.md) to `recover --not-restored` or `migrate` loses writes. So does losing a zone that was allowed three voters, which `status` does not judge while a pod is down | Entries in the limits, and that verdict |
 | `muster up` in a copy of the folder from before the forming [starts an empty fleet](bugs/form-over-a-formed-fleet.md), if all else is lost | A sentence in the limit on `form` |
 | A salvage [revives what was deleted or unbarred](../docs/operate/salvage.md), and a lossy `recover` can lose a fence. A backup has each group at its own instant. Stock clients are told of no loss | Entries in the limits |
 | Events are dropped beyond their buffers, with `missed` set. `ONLY` misses a plain tag. The proxy's `DEL` over several hash slots is not atomic, and a redirect stops only its own hash slot's commands | Nothing: the reference defines them so |
-| Nudsf's page promises that an idempotency key takes effect at most once | A link to [the limit](../docs/limits.md#undated-ids) |
 | **Outages** | |
 | An emptied group [latches between a shrink's two closes](bugs/a-group-that-restarts-between-a-shrinks-closes-latches.md). Growing into one whose record missed a shrink takes `recover` | Known issues with tests, or fixes |
 | A group that is down when a record is lost needs `recover`. A move cannot be cancelled. A lost `authority.pem` ends the fleet when its certificates expire. A group that is down can hold up all Nudsf notices | Proofs for the limits, or known issues |

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/rescue"
@@ -129,4 +130,11 @@ func TestAnIdleHeirsHostIsHeardThroughAStandIn(t *testing.T) {
 		t.Errorf("the steps are %+v", steps)
 	}
 	wantError(t, l.checkAllHear(w, survey), "would not hear")
+}
+
+// The heir is silent, which is all that an unmounted disk shows, and only its host's stand-in answers.
+func TestOpenBugAnHeirsHostCountsAsHeardWithoutItsHeirsDisk(t *testing.T) {
+	l, w, eastern, survey := besideHeirs(t)
+	l = l.lose("west")
+	openbug.Shows(t, !eastern[0].Heir.runs() && l.checkAllHear(w, survey) == nil, "the take-over goes ahead with no word from the heir's disk")
 }
