@@ -26,6 +26,12 @@ var twoSiteMutants = []mutant{
 	{"a second site protects as soon as it is back", "TestTheEastGoesOnWhileTheWestIsMarkedLostAndIsProtectedOnlyOnceThatHasCaughtUp", []edit{
 		{farFile, "case !l.notes.hasFarBase():", "case false:"},
 	}},
+	{"a leader does without far voters on its own file's word", "TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone", []edit{
+		{"protocol/voter/waiver.go", "Commits(agreed)", "Commits(agreed + 1)"},
+	}},
+	{"a follower waives the far voters that its file asks for", "TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone", []edit{
+		{"protocol/voter/waiver.go", "if len(n.cfg.IsFar) > 0 {", "if false {"},
+	}},
 	{"a leader that is cut from the far site stays", "TestALeaderThatAloneIsCutFromTheWestYields", []edit{
 		{farFile, "if l.missesFarSite() && ", "if false && "},
 	}},

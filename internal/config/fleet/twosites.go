@@ -266,6 +266,12 @@ func (c *Config) FarSite(group int) func(roster.Process) bool {
 	return nil
 }
 
+// FarIsLost reports whether a group has no [Config.FarSite] only because the operator has said so.
+func (c *Config) FarIsLost(group int) bool {
+	near := cmp.Or(c.crossedAt(group), c.crossedOnArrival(group))
+	return near != "" && !c.hasFarPlace(group, near)
+}
+
 // NextFarSite is FarSite as it will be, while a move passes a crossed group's majority straight to another zone. It is otherwise nil.
 // The file does not say whether that voter has been seated, so the notes wait for both.
 func (c *Config) NextFarSite(group int) func(roster.Process) bool {

@@ -27,12 +27,20 @@ func RandomInTwoSites(w *World) {
 func (w *World) MarkWest(lost bool) {
 	w.TwoSites, w.referee.westWasLost = !lost, true
 	for _, p := range w.processes {
-		p.TwoSites = !lost
-		if p.up() {
-			p.voter.SetFar(p.isFar()...)
-		}
+		p.markWest(lost)
 	}
 }
+
+// markWest changes one host's file.
+func (p *Process) markWest(lost bool) {
+	p.TwoSites = !lost
+	if p.up() {
+		p.voter.SetFar(p.isFar()...)
+		p.voter.SetFarIsLost(p.farIsLost())
+	}
+}
+
+func (p *Process) farIsLost() bool { return !p.TwoSites && p.world.referee.westWasLost }
 
 func (p *Process) isFar() []func(roster.Process) bool {
 	if p.TwoSites {

@@ -233,6 +233,37 @@ func TestTheEastGoesOnWhileTheWestIsMarkedLostAndIsProtectedOnlyOnceThatHasCaugh
 	})
 }
 
+// Two eastern hosts have missed the west's return, which is as many as can.
+func TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone(t *testing.T) {
+	scenario(t, func(w *World) {
+		east, _ := inTwoSites(w, 400*ms)
+		w.MarkWest(true)
+		save(w, "alone")
+		w.MarkWest(false)
+		w.Await("it is protected", func() bool { return w.Leader() != nil && w.Leader().Status().SecondSite == voter.Protected })
+		informed := east[0]
+		if slices.Contains(east, w.Leader()) {
+			informed = w.Leader()
+		}
+		missed := slices.DeleteFunc(slices.Clone(east), func(p *Process) bool { return p == informed })
+		for _, p := range missed {
+			p.markWest(true)
+		}
+		for !slices.Contains(missed, w.Leader()) {
+			old := w.Leader()
+			pause(old)
+			w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != old })
+			resume(old)
+		}
+		w.Isolate(east...)
+		saved := false
+		w.sendUntilAnswered(new(tooLargeForATail(w, "large")), false, func(r Reply) { saved = r.Status == session.OK })
+		w.Throughout(5*second, "the write is not saved", func() bool { return !saved })
+		informed.markWest(true) // the operator gives the west up again
+		save(w, "alone again")
+	})
+}
+
 func TestALeaderThatAloneIsCutFromTheWestYields(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, west := inTwoSites(w, 400*ms)

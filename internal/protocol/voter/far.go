@@ -12,7 +12,7 @@ import (
 // fits the records, and their tails have the rest of what was answered. With no witness's majority in the larger site, all
 // of that outlives it.
 //
-// The leader alone decides whether the rule applies, and tells its followers how far their bases may go.
+// The leader decides whether the rule applies (see waiver.go), and tells its followers how far their bases may go.
 // A lower base only delays answers, so no other rule depends on this one.
 
 const lacksFarReason = "no voter at this group's second site stores its writes; see `muster status`"
@@ -67,11 +67,12 @@ func (n *node) farSlots() (far [roster.MaxSlots]bool) {
 
 // reviewFarSite must run before a leader first sends anything, since a follower that is told of no limit has none.
 func (l *leader) reviewFarSite() {
-	if len(l.cfg.IsFar) == 0 && !l.hasFarSite() {
+	needed := l.needsFarVoter()
+	if !needed && !l.hasFarSite() {
 		return
 	}
 	l.farVoters = l.farSlots()
-	l.hearOfFarSite(l.term, l.storedFar(), len(l.cfg.IsFar) > 0 && l.notes.needed())
+	l.hearOfFarSite(l.term, l.storedFar(), needed && l.notes.needed())
 }
 
 // storedFar returns how far a base may go. While the third voter changes sites, each of them must have it.

@@ -1,0 +1,58 @@
+package voter
+
+import (
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
+)
+
+// A file which says that the far places are lost may be older than their return, since that does not wait for a voter that is down.
+// But a quorum has the new file by then. So a leader does without far voters only once a quorum has agreed to that, in its own term.
+
+// waiverLevel is that of the builds which say whether they agree. An older one is taken to.
+const waiverLevel = session.EighthLevel
+
+// A waiver has the voters that have agreed since the leader's file last asked for far voters.
+type waiver struct {
+	agreed  [roster.MaxSlots]roster.Incarnation
+	granted bool
+}
+
+// SetFarIsLost changes Config.FarIsLost.
+func (v *Voter) SetFarIsLost(lost bool) { v.cfg.FarIsLost = lost }
+
+// offerWaiver tells a leader that waits for far voters if this member's file asks for none.
+func (n *node) offerWaiver(to roster.Incarnation, body *message.Raft) {
+	if len(n.cfg.IsFar) > 0 {
+		return
+	}
+	if receiver, ok := n.Roster.Occupant(to); ok && receiver.Level >= waiverLevel {
+		body.SetWaivesFar()
+	}
+}
+
+func (l *leader) hearWaiver(sender roster.Incarnation, body *message.Raft) {
+	if body.WaivesFar() && body.Message.GetTerm() == l.term && l.Roster.Judge(sender) == roster.Seated {
+		l.waiver.agreed[sender.Slot] = sender
+	}
+}
+
+// needsFarVoter reports whether the leader's file asks for one, or a quorum's may.
+func (l *leader) needsFarVoter() bool {
+	switch {
+	case len(l.cfg.IsFar) > 0:
+		l.waiver = waiver{}
+		return true
+	case !l.cfg.FarIsLost || l.cfg.Level < waiverLevel:
+		return false
+	case l.ready && !l.waiver.granted: // until then its roster may be old too
+		agreed := 0
+		for slot, seat := range l.Roster.Seats.All() {
+			if i := l.Roster.VoterOf(slot); !seat.Voter.IsAbsent() && (i == l.me || i == l.waiver.agreed[slot] || seat.Voter.Level < waiverLevel) {
+				agreed++
+			}
+		}
+		l.waiver.granted = l.Roster.Shape().Commits(agreed)
+	}
+	return !l.waiver.granted
+}
