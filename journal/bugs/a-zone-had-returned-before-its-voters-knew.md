@@ -16,6 +16,6 @@ To shorten the wait, the command annotates the pods, which makes a kubelet updat
 
 **What was not chosen.** A leader could wait for any far voter that is seated, whatever its files say. But if a return were interrupted and the zone went dark again, the group would stop, and `site lose` would have nothing new to tell it.
 
-**What is left.** A voter that is down during the return is not waited for, or one dead host would block it. If it starts on old files and is elected before it has fetched the new ones, it answers from one zone for that time. `status` fails throughout.
+**What is left.** A voter that is down during the return is not waited for, or one dead host would block it. That it could then lead on its old files was [another bug](a-leader-that-missed-a-return-saved-writes-in-one-zone.md).
 
 **Tests.** `TestAZoneHasNotReturnedUntilEveryVoterActsOnThat` and `TestADrainOrALossIsNotDoneUntilTheVotersHaveIt`.
