@@ -17,7 +17,7 @@ import (
 // Once the owner is shut out of every group it can gain no session, so the rest of the work cannot touch a key that it does not own.
 // A command on such keys has the same effect before that rest as after it, and may pass.
 
-// A bequest is an OWNER.FENCE that has come that far, and has not ended.
+// A bequest is an OWNER.FENCE that has come that far, has not ended, and whose TTL outlasts any command that passes it.
 type bequest struct{ owner, arguments string }
 
 func argumentsOf(args [][]byte) string { return fmt.Sprintf("%q", args) }

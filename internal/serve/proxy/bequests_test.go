@@ -40,6 +40,25 @@ func TestACommandPassesAHungUpTakeOverThatCannotTouchItsKeys(t *testing.T) {
 	})
 }
 
+func TestNoCommandPassesAHungUpFenceThatMayExpireMeanwhile(t *testing.T) {
+	for ttl, passes := range map[time.Duration]bool{time.Second: false, 3 * DefaultTimeout: false, time.Hour: true, 0: true} {
+		playAlone(t, func(s *stage) {
+			s.hangUpInAFence()
+			_, shutOut := s.server.departures.present()[0].lettingPass(s.Context(), &bequest{owner: "old"}, ttl)
+			shutOut()
+			s.connect().send("SESSION.CREATE a old v")
+			time.Sleep(bequestPause)
+			if passes {
+				s.answer("SESSION.GET a", "*-1")
+			} else {
+				s.expectCalls("OWNER.FENCE")
+				s.answer("OWNER.FENCE", "+OK")
+			}
+			s.answer("once SESSION.CREATE a old v", "*2 :1 :1")
+		})
+	}
+}
+
 func TestATransactionWaitsUntilAHungUpTakeOverHasLeftAllItsKeys(t *testing.T) {
 	playAlone(t, func(s *stage) {
 		s.hangUpInAFence()()

@@ -109,12 +109,19 @@ func (c *conn) fenceOwner(args [][]byte) func(context.Context) ([]byte, error) {
 	return func(ctx context.Context) ([]byte, error) {
 		b := &bequest{string(args[1]), argumentsOf(args)}
 		defer c.departure.bequest.Store(nil)
-		if how.TTL == 0 || how.TTL > 3*c.server.cfg.Timeout { // or it could end before a command that has passed it
-			ctx = c.reportingProgress(ctx)
-		}
-		handedOver, err := c.server.cfg.Client.Raw().FenceOwner(ctx, b.owner, how, func() { c.departure.bequest.Store(b) })
+		ctx, shutOut := c.lettingPass(ctx, b, how.TTL)
+		handedOver, err := c.server.cfg.Client.Raw().FenceOwner(ctx, b.owner, how, shutOut)
 		return array(bulk("0"), integer(int64(handedOver))), err
 	}
+}
+
+// lettingPass returns the context and the callback by which a fence's progress lets other commands pass it.
+// None may pass one that could expire meanwhile: its repeat would take the sessions that the owner had then made.
+func (c *conn) lettingPass(ctx context.Context, b *bequest, ttl time.Duration) (_ context.Context, shutOut func()) {
+	if ttl != 0 && ttl <= 3*c.server.cfg.Timeout {
+		return ctx, func() {}
+	}
+	return c.reportingProgress(ctx), func() { c.departure.bequest.Store(b) }
 }
 
 func (c *conn) unfenceOwner(args [][]byte) func(context.Context) ([]byte, error) {
