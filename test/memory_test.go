@@ -75,6 +75,26 @@ func TestAVoterWithLessMemoryThanItsStoreSaysSoAndIsNotKilled(t *testing.T) {
 	g.expectWhole()
 }
 
+func TestAVoterThatIsBehindAStoreTooLargeForItSaysSoAndIsNotKilled(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	wrapper := inOwnCgroup(t, 192)
+	f := rigtest.New(t, rig.Options{})
+	g := bootGroup(t, f)
+	old := g.Followers(g.voters...)[0]
+	old.Kill()
+	value := strings.Repeat("v", 100_000)
+	g.pipeline(2500, func(i int) []any { return []any{"SET", i, value} })
+	f.Wrapper = wrapper
+	small := g.start(old.Place)
+	if code := small.AwaitExit(); code != 1 || !strings.Contains(small.Log(), "memory limit of 192 MiB") {
+		t.Errorf("it ended with %d, and logged:\n%s", code, small.LogTail())
+	}
+	f.Wrapper = nil
+	g.start(old.Place)
+	g.expectWhole()
+}
+
 func skipUnderRace(t *testing.T) {
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("the race detector multiplies memory")

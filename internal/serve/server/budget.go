@@ -63,7 +63,7 @@ func (s *server) watchLoading(ctx context.Context) {
 // reviewMemory runs in each turn.
 func (s *server) reviewMemory() {
 	s.voter.SetCrowded(s.governor.Crowded())
-	if s.loaded != nil && s.voter.Position().Entry.Index > 0 {
+	if s.loaded != nil && s.voter.IsSeated() && s.voter.Position().Entry.Index > 0 { // a learner may have a snapshot yet to load
 		s.loaded()
 		s.loaded = nil
 	}
