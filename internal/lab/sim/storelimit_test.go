@@ -27,6 +27,23 @@ func TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced(t *testing.T) 
 	})
 }
 
+func TestAStoreLimitHoldsThroughoutItsVotersRestart(t *testing.T) {
+	scenario(t, func(w *World) {
+		const own, lowered = 100, 10
+		a, _, _, _, e := serving(w)
+		w.StoreLimit = lowered
+		e = e.Restart()
+		seated(w, e)
+		holds := func() bool { return a.voter.LeastStoreLimit(own) == lowered }
+		w.Await("the leader keeps to its limit", holds)
+		for range 3 {
+			e = e.Restart()
+			w.Throughout(10*second, "the leader still keeps to it", holds)
+			seated(w, e)
+		}
+	})
+}
+
 func TestVotersThatRestartKnowTheStoreLimitOfOneThatIsDown(t *testing.T) {
 	scenario(t, func(w *World) {
 		const own, lowered = 100, 10

@@ -19,12 +19,20 @@ type storeLimit struct {
 	bytes int64
 }
 
+// An occasion is a member's leader, and the version of its own seat.
+type occasion struct{ leaderID, seatVersion uint64 }
+
 // announceStoreLimit repeats itself, since the message may be lost, and the others may restart.
+// It does so at once for a new leader, and at each step of its own handoff, so that its limit is known before it is seated.
 func (m *member) announceStoreLimit() {
-	if m.cfg.StoreLimit == 0 || !m.hasRoster() || !m.nextLimitNotice.Over() {
+	if m.cfg.StoreLimit == 0 || !m.hasRoster() {
 		return
 	}
-	m.nextLimitNotice = m.clock.NextLimitNotice()
+	now := occasion{m.leaderID, m.Roster.Seats[m.me.Slot].Version}
+	if now == m.lastLimitNotice && !m.nextLimitNotice.Over() {
+		return
+	}
+	m.lastLimitNotice, m.nextLimitNotice = now, m.clock.NextLimitNotice()
 	m.storeLimits[m.me.Slot] = storeLimit{m.me, m.cfg.StoreLimit}
 	m.tellOtherVoters(message.Hello{StoreLimit: m.cfg.StoreLimit})
 }
@@ -37,10 +45,21 @@ func (m *member) tellOtherVoters(h message.Hello) {
 	}
 }
 
+func (n *node) noteStoreLimit(l storeLimit) {
+	switch n.Roster.Judge(l.who) {
+	case roster.Seated:
+		n.storeLimits[l.who.Slot] = l
+	case roster.Learning:
+		n.learnerLimits[l.who.Slot] = l
+	}
+}
+
 // announcedLimit returns what a slot's voter has announced, or 0.
 func (n *node) announcedLimit(slot int) int64 {
-	if l := n.storeLimits[slot]; l.bytes > 0 && n.Roster.VoterOf(slot) == l.who {
-		return l.bytes
+	for _, l := range [...]storeLimit{n.storeLimits[slot], n.learnerLimits[slot]} {
+		if l.bytes > 0 && n.Roster.VoterOf(slot) == l.who {
+			return l.bytes
+		}
 	}
 	return 0
 }
