@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -42,6 +43,7 @@ func Replace(ctx context.Context, c *admin.Client, v fleet.Voter, addr string) (
 		return Seating{}, err
 	}
 	var ordered time.Time
+	var cramped error
 	last := "it did not answer"
 	for ; ctx.Err() == nil; admin.Pause(ctx, admin.PollEvery) {
 		s, err := claimantStatus(ctx, c, v, addr)
@@ -57,9 +59,7 @@ func Replace(ctx context.Context, c *admin.Client, v fleet.Voter, addr string) (
 			return Seating{}, fmt.Errorf("%s has no majority to seat anyone: see `%s`", witness.GroupName(v.Group), c.RecoverCommand(v.Group))
 		case s.Role == voter.NoRole && time.Since(ordered) > reorderEvery:
 			if ordered.IsZero() {
-				if err := checkRoomForCopy(c.Look(ctx, v.Group)[0], addr, s.Usage); err != nil {
-					return Seating{}, err
-				}
+				cramped = checkRoomForCopy(c.Look(ctx, v.Group)[0], addr, s.Usage)
 			}
 			ordered = time.Now()
 			if err := c.Deliver(ctx, addr, orders.ReplaceOrder(c.Config.Name, v.Group, s.Self.Boot)); admin.Forbidden(err) {
@@ -68,13 +68,14 @@ func Replace(ctx context.Context, c *admin.Client, v fleet.Voter, addr string) (
 		}
 		last = s.Reason
 	}
-	return Seating{}, fmt.Errorf("%s is not seated yet (%s); the order stands while it runs: see `%s`", addr, last, c.StatusCommand(v.Group))
+	return Seating{}, errors.Join(fmt.Errorf("%s is not seated yet (%s); the order stands while it runs: see `%s`", addr, last, c.StatusCommand(v.Group)), cramped)
 }
 
-// checkRoomForCopy returns an error unless a claimant's disk can take its group's sessions. Its old log is set aside, and frees no room.
+// checkRoomForCopy returns an error unless a claimant's disk can surely take its group's sessions. Its old log is set aside, and frees no room.
+// That may explain a failure, but is no reason to refuse: the files are compressed, and only the size in memory is known.
 func checkRoomForCopy(g *admin.Group, addr string, disk adminapi.Usage) error {
 	if leader := g.Leader(); leader != nil && disk.DiskSize > 0 && disk.DiskFree < leader.Status.StoreBytes {
-		return fmt.Errorf("%s has %s of disk free, and a copy of %s takes up to %s. Free some room first: `muster discard` lists the logs that have been set aside there",
+		return fmt.Errorf("%s has %s of disk free, and a copy of %s takes up to %s. If that is too little, free some room: `muster discard` lists the logs that have been set aside there",
 			addr, admin.Size(disk.DiskFree), witness.GroupName(g.Number), admin.Size(leader.Status.StoreBytes))
 	}
 	return nil

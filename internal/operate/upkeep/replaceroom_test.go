@@ -1,10 +1,17 @@
 package upkeep
 
 import (
+	"context"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/admintest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -20,4 +27,21 @@ func TestAReplacementNeedsRoomForItsGroupsSessions(t *testing.T) {
 			t.Errorf("with %+v: %v", disk, err)
 		}
 	}
+}
+
+func TestReplaceTriesADiskThatIsSmallerThanTheStoreInMemory(t *testing.T) {
+	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
+		f.Edit = func(s *adminapi.Status) bool {
+			if s.Slot == 4 {
+				s.Role, s.State, s.Usage = voter.NoRole, voter.Joining, adminapi.Usage{DiskSize: 1 << 30, DiskFree: s.StoreBytes / 2}
+			}
+			return true
+		}
+		ctx, cancel := context.WithTimeout(f.T.Context(), time.Minute)
+		defer cancel()
+		_, err := Replace(ctx, m.Client, fleet.Voter{Slot: 4}, f.Config.Addr(0, 4))
+		if said := fmt.Sprint(err); !strings.Contains(said, "the order stands") || !strings.Contains(said, "of disk free") {
+			f.T.Errorf("it should have given the order, and then named the disk: %s", said)
+		}
+	})
 }

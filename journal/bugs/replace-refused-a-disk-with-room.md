@@ -1,0 +1,13 @@
+# `replace` refused a disk that had room
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** It refused a disk with 150 MiB free for a log of 12 MB, and no flag overrode that.
+
+**Cause.** It compared the free space with the store's size in memory. The files are compressed, so that is no lower bound, and no status gives their size.
+
+**Fix.** `replace` gives its order whatever the disk has free, as in release 7. If the voter is not seated in time, the error adds that comparison.
+
+**Cost.** A disk that really is too small fills up before the operator is told.
+
+**Tests.** `upkeep.TestReplaceTriesADiskThatIsSmallerThanTheStoreInMemory`. `upkeep.TestAReplacementNeedsRoomForItsGroupsSessions` is unchanged, and now covers the comparison in that error.
