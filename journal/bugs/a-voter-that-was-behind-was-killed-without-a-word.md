@@ -10,4 +10,6 @@
 
 **Cost.** A learner that comes within 15% of its limit now exits, where it might have scraped through. By reading, a voter that a roll call seats while it is behind may still end its watch early.
 
-**Test.** `test.TestAVoterThatIsBehindAStoreTooLargeForItSaysSoAndIsNotKilled`.
+**Still open.** The watch races with the catching up, which does not wait for it. On a very busy machine the kernel won once in 25 runs. The loop itself would have to look before it takes more.
+
+**Test.** `test.TestOpenBugAVoterThatIsBehindCanBeKilledBeforeItSaysWhy`.
