@@ -32,6 +32,9 @@ var twoSiteMutants = []mutant{
 	{"a follower waives the far voters that its file asks for", "TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone", []edit{
 		{"protocol/voter/waiver.go", "if len(n.cfg.IsFar) > 0 {", "if false {"},
 	}},
+	{"an async file needs no quorum's word", "TestALeaderThatMissedTheEndOfAsyncSavesNothingInTheEastAlone", []edit{
+		{"config/fleet/twosites.go", `synced.SecondSite = "sync"`, ""},
+	}},
 	{"a leader that is cut from the far site stays", "TestALeaderThatAloneIsCutFromTheWestYields", []edit{
 		{farFile, "if l.missesFarSite() && ", "if false && "},
 	}},

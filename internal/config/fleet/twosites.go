@@ -266,10 +266,15 @@ func (c *Config) FarSite(group int) func(roster.Process) bool {
 	return nil
 }
 
-// FarIsLost reports whether a group has no [Config.FarSite] only because the operator has said so.
-func (c *Config) FarIsLost(group int) bool {
-	near := cmp.Or(c.crossedAt(group), c.crossedOnArrival(group))
-	return near != "" && !c.hasFarPlace(group, near)
+// FarIsWaived reports whether a group has no [Config.FarSite], though a later file may give it one.
+// In two zones the reason does not matter: lost places, "async", or a layout that is not yet crossed.
+func (c *Config) FarIsWaived(group int) bool {
+	if near := cmp.Or(c.crossedAt(group), c.crossedOnArrival(group)); near != "" {
+		return !c.hasFarPlace(group, near)
+	}
+	synced := *c
+	synced.SecondSite = "sync"
+	return !witness.Is(group) && synced.Crossing().Exists()
 }
 
 // NextFarSite is FarSite as it will be, while a move passes a crossed group's majority straight to another zone. It is otherwise nil.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -233,34 +235,73 @@ func TestTheEastGoesOnWhileTheWestIsMarkedLostAndIsProtectedOnlyOnceThatHasCaugh
 	})
 }
 
-// Two eastern hosts have missed the west's return, which is as many as can.
-func TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone(t *testing.T) {
+// missReturn has the west return, and then gives two eastern hosts an old file, which is as many as can have one. One of them leads.
+func missReturn(w *World, east []*Process, giveOldFile func(*Process)) (informed *Process) {
+	w.MarkWest(true)
+	save(w, "alone")
+	w.MarkWest(false)
+	w.Await("it is protected", func() bool { return w.Leader() != nil && w.Leader().Status().SecondSite == voter.Protected })
+	informed = east[0]
+	if slices.Contains(east, w.Leader()) {
+		informed = w.Leader()
+	}
+	missed := slices.DeleteFunc(slices.Clone(east), func(p *Process) bool { return p == informed })
+	for _, p := range missed {
+		giveOldFile(p)
+	}
+	for !slices.Contains(missed, w.Leader()) {
+		old := w.Leader()
+		pause(old)
+		w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != old })
+		resume(old)
+	}
+	return informed
+}
+
+func savesInTheEastAlone(w *World, east []*Process) (saved bool) {
+	w.Isolate(east...)
+	w.sendUntilAnswered(new(tooLargeForATail(w, "large")), false, func(r Reply) { saved = r.Status == session.OK })
+	w.Run(5 * second)
+	return saved
+}
+
+func giveUpWest(p *Process) { p.markWest(true) }
+
+func wantNoWaiverWithoutAQuorum(t *testing.T, waive func(*Process)) {
 	scenario(t, func(w *World) {
 		east, _ := inTwoSites(w, 400*ms)
-		w.MarkWest(true)
-		save(w, "alone")
-		w.MarkWest(false)
-		w.Await("it is protected", func() bool { return w.Leader() != nil && w.Leader().Status().SecondSite == voter.Protected })
-		informed := east[0]
-		if slices.Contains(east, w.Leader()) {
-			informed = w.Leader()
-		}
-		missed := slices.DeleteFunc(slices.Clone(east), func(p *Process) bool { return p == informed })
-		for _, p := range missed {
-			p.markWest(true)
-		}
-		for !slices.Contains(missed, w.Leader()) {
-			old := w.Leader()
-			pause(old)
-			w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != old })
-			resume(old)
-		}
-		w.Isolate(east...)
-		saved := false
-		w.sendUntilAnswered(new(tooLargeForATail(w, "large")), false, func(r Reply) { saved = r.Status == session.OK })
-		w.Throughout(5*second, "the write is not saved", func() bool { return !saved })
-		informed.markWest(true) // the operator gives the west up again
+		informed := missReturn(w, east, waive)
+		w.Require("the write is not saved", !savesInTheEastAlone(w, east))
+		waive(informed) // the operator does without the west again
 		save(w, "alone again")
+	})
+}
+
+func TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone(t *testing.T) {
+	wantNoWaiverWithoutAQuorum(t, giveUpWest)
+}
+
+func TestALeaderThatMissedTheEndOfAsyncSavesNothingInTheEastAlone(t *testing.T) {
+	hosts := []fleet.Host{{Name: "a", Zone: "east"}, {Name: "b", Zone: "east"}, {Name: "c", Zone: "east"}, {Name: "d", Zone: "west"}, {Name: "e", Zone: "west"}}
+	file, err := fleet.Options{Groups: 1, Hosts: hosts, Settings: fleet.Settings{SecondSite: "async"}}.Draft("")
+	require.NoError(t, err)
+	wantNoWaiverWithoutAQuorum(t, func(p *Process) {
+		giveUpWest(p)
+		p.voter.SetFarIsWaived(file.FarIsWaived(0))
+	})
+}
+
+func TestOpenBugAVoterOfRelease7IsTakenToWaiveTheFarVoters(t *testing.T) {
+	showsOpenBug(t, "a leader with an old file saves a write in one zone", func(w *World) bool {
+		w.Level = session.EighthLevel - 1
+		east, _ := inTwoSites(w, 400*ms)
+		w.Level = 0
+		for i := range east {
+			restart(&east[i])
+			seated(w, east[i])
+		}
+		missReturn(w, east, giveUpWest)
+		return savesInTheEastAlone(w, east)
 	})
 }
 

@@ -6,8 +6,9 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// A file which says that the far places are lost may be older than their return, since that does not wait for a voter that is down.
-// But a quorum has the new file by then. So a leader does without far voters only once a quorum has agreed to that, in its own term.
+// A file which waives the far voters may be older than one that asks for them, since no change waits for a voter that is down.
+// But the group is not called protected until a quorum has the new file.
+// So a leader does without far voters only once a quorum has agreed to that, in its own term.
 
 // waiverLevel is that of the builds which say whether they agree. An older one is taken to.
 const waiverLevel = session.EighthLevel
@@ -18,8 +19,8 @@ type waiver struct {
 	granted bool
 }
 
-// SetFarIsLost changes Config.FarIsLost.
-func (v *Voter) SetFarIsLost(lost bool) { v.cfg.FarIsLost = lost }
+// SetFarIsWaived changes Config.FarIsWaived.
+func (v *Voter) SetFarIsWaived(waived bool) { v.cfg.FarIsWaived = waived }
 
 // offerWaiver tells a leader that waits for far voters if this member's file asks for none.
 func (n *node) offerWaiver(to roster.Incarnation, body *message.Raft) {
@@ -43,7 +44,7 @@ func (l *leader) needsFarVoter() bool {
 	case len(l.cfg.IsFar) > 0:
 		l.waiver = waiver{}
 		return true
-	case !l.cfg.FarIsLost || l.cfg.Level < waiverLevel:
+	case !l.cfg.FarIsWaived || l.cfg.Level < waiverLevel:
 		return false
 	case l.ready && !l.waiver.granted: // until then its roster may be old too
 		agreed := 0
