@@ -33,8 +33,12 @@ func (l *Layout) needsSecondZone(witness *Group) bool {
 func (l *Layout) checkAllHear(witness *Group, survey *orders.Plan) error {
 	for slot := range witness.Slots {
 		if at := l.unheardPlace(witness, slot, survey.Slots[slot]); at.exists() {
+			advice := "Start that host"
+			if l.isLost(at) && at.Addr == witness.Slots[slot].Heir.Addr { // a lost host is given no stand-in
+				advice += " and run `muster site return " + at.Name + "`"
+			}
 			return admin.Permanent(fmt.Errorf("%s may have the latest disk of %v, which would not hear that %s is given up, and could help it to serve old data. "+
-				"Start that host, or switch %[3]s off and see `muster recover --all`. After that, run this again", at.Name, witness.voter(slot), l.Crossing.Second))
+				"%s, or switch %[3]s off and see `muster recover --all`. After that, run this again", at.Name, witness.voter(slot), l.Crossing.Second, advice))
 		}
 	}
 	return nil
@@ -73,7 +77,11 @@ func (g *Group) runsOn(host string) bool {
 // An idle host listens nowhere, so it is given one of that witness's stand-ins.
 func (l *Layout) mustHear(g *Group, host string) bool {
 	return witness.Is(g.Number) && g.Condition < Electing && l.hasLostOneOfTwo() && l.Sites[l.Crossing.Second] == fleet.Lost &&
-		!g.runsOn(host) && g.count(func(s Slot) bool { return s.Heir.Name == host }) > 0
+		!g.runsOn(host) && g.hasHeirOn(host)
+}
+
+func (g *Group) hasHeirOn(host string) bool {
+	return g.count(func(s Slot) bool { return s.Heir.Name == host }) > 0
 }
 
 // checkHeirsMet returns an error if an heir may run that the look has missed, since a survey would miss it too.

@@ -132,6 +132,29 @@ func TestAnIdleHeirsHostIsHeardThroughAStandIn(t *testing.T) {
 	wantError(t, l.checkAllHear(w, survey), "would not hear")
 }
 
+func TestAnHeirsHostThatHasReturnedIsGivenAStandIn(t *testing.T) {
+	l, w, eastern, survey := besideHeirs(t)
+	host := eastern[0].Heir.Name
+	l = l.with(host, fleet.Lost).lose("west")
+	wantError(t, l.checkAllHear(w, survey), "muster site return "+host)
+	l = l.with(host, fleet.InService)
+	setApplied := func(entries uint64) {
+		for slot := range w.Slots {
+			w.Slots[slot].Second.Applied = entries
+		}
+	}
+	setApplied(1)
+	if moved := l.StandIns(); len(moved) > 0 {
+		t.Errorf("stand-ins that have logs are moved: %v", moved)
+	}
+	setApplied(0)
+	l = l.lose("west")
+	require.NoError(t, l.checkAllHear(w, survey))
+	if moved := l.StandIns(); len(moved) > 0 {
+		t.Errorf("stand-ins are moved again: %v", moved)
+	}
+}
+
 // The heir is silent, which is all that an unmounted disk shows, and only its host's stand-in answers.
 func TestOpenBugAnHeirsHostCountsAsHeardWithoutItsHeirsDisk(t *testing.T) {
 	l, w, eastern, survey := besideHeirs(t)

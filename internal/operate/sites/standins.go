@@ -100,8 +100,37 @@ func (l *Layout) StandIns() (planned []StandIn) {
 				planned = append(planned, StandIn{g.voter(slot), place})
 			}
 		}
+		planned = append(planned, p.moveToUnheard(g)...)
 	}
 	return planned
+}
+
+// moveToUnheard gives a stand-in to each host that must be heard and has none, as when it was lost while they were placed.
+// It takes only one that has stored nothing, from the most crowded host that need not be heard through it.
+func (p *placer) moveToUnheard(g *Group) (moved []StandIn) {
+	for _, to := range p.Places {
+		hasOne := slices.Contains(p.kept[g.Number], to.Host) || g.count(func(s Slot) bool { return s.Second.Name == to.Name }) > 0
+		if hasOne || !to.ForWitnesses || p.Sites.Of(to.Host) == fleet.Lost || !p.mustHear(g, to.Name) {
+			continue
+		}
+		best, most := -1, 0
+		for slot, s := range g.Slots {
+			isEmpty := s.Second.runs() && !s.Second.Seated && s.Second.Applied == 0
+			isFree := s.Home.In(p.Crossing.Second) && p.refuge(s).Addr == s.Second.Addr &&
+				!slices.ContainsFunc(moved, func(m StandIn) bool { return m.Slot == slot })
+			sameHost, _ := fleet.CountNear(s.Second.Host, p.kept[g.Number])
+			if isEmpty && isFree && sameHost > most && (sameHost > 1 || !g.hasHeirOn(s.Second.Name)) {
+				best, most = slot, sameHost
+			}
+		}
+		if best >= 0 {
+			from := slices.Index(p.kept[g.Number], g.Slots[best].Second.Host)
+			p.kept[g.Number] = slices.Delete(p.kept[g.Number], from, from+1)
+			p.put(g, to.Host)
+			moved = append(moved, StandIn{g.voter(best), to.Host})
+		}
+	}
+	return moved
 }
 
 // canSpareAnyOne reports whether voters in these places are still a majority while any one place restarts.
