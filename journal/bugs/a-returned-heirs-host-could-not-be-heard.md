@@ -8,6 +8,8 @@
 
 **Fix.** `moveToUnheard` moves a stand-in to each such host that is in service and has none. It takes one that answers, holds no seat and has applied nothing, and never the only process on another heir's host. The refusal names the `site return` if the host is marked lost. What counts as heard is unchanged.
 
+With only that, one run in four on real processes seated the stand-in that was left behind, since a host keeps a process until another serves in its slot. It was gone after a power cut. So the command ends by giving such a slot to the new stand-in.
+
 Two other designs were rejected by reading.
 
 - A lost host could be given a stand-in. If it is really down, `recover --all` then lacks one of the witness's processes, which is what the mark is there to mend.
@@ -15,4 +17,4 @@ Two other designs were rejected by reading.
 
 **Cost.** A host that runs and is still marked lost takes a `site return`, and a second `site lose` of the zone.
 
-**Test.** `TestAnHeirsHostThatHasReturnedIsGivenAStandIn`.
+**Tests.** `TestAnHeirsHostThatHasReturnedIsGivenAStandIn` and `TestAStandInThatWasMovedTakesItsSlotFromTheOneLeftBehind`.

@@ -155,6 +155,24 @@ func TestAnHeirsHostThatHasReturnedIsGivenAStandIn(t *testing.T) {
 	}
 }
 
+func TestAStandInThatWasMovedTakesItsSlotFromTheOneLeftBehind(t *testing.T) {
+	l, w, eastern, _ := besideHeirs(t)
+	l = l.lose("west")
+	l.Urgent, w.Condition = false, Serving
+	for slot := range w.Slots {
+		if s := &w.Slots[slot]; s.Second.exists() {
+			s.Second.Activity = Following
+			s.Voter = s.Second
+		}
+	}
+	moved := slices.IndexFunc(w.Slots, func(s Slot) bool { return s.Second.Name == eastern[0].Heir.Name })
+	s := &w.Slots[moved]
+	s.Voter, s.Second.Activity = Post{Host: eastern[0].Home.Host, Addr: "former:9000", Activity: Following}, Refused
+	if steps, want := follow(t, w, l.NextAfterLoss), w.voter(moved); len(steps) != 1 || steps[0].Action != Seat || steps[0].Voter != want {
+		t.Errorf("the steps are %+v", steps)
+	}
+}
+
 // The heir is silent, which is all that an unmounted disk shows, and only its host's stand-in answers.
 func TestOpenBugAnHeirsHostCountsAsHeardWithoutItsHeirsDisk(t *testing.T) {
 	l, w, eastern, survey := besideHeirs(t)

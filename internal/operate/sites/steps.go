@@ -72,7 +72,11 @@ func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
 	}
 	var wait error
 	for slot, s := range g.Slots {
-		if post := l.refuge(s); l.isStricken(s) && post.exists() && !s.Voter.exists() {
+		post, isVacant := l.refuge(s), !s.Voter.exists()
+		if l.isHeldByFormerStandIn(g, s) {
+			post, isVacant = s.Second, true
+		}
+		if l.isStricken(s) && post.exists() && isVacant {
 			var step Step
 			step, wait = seat(g, slot, post)
 			if wait == nil {
@@ -81,6 +85,12 @@ func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
 		}
 	}
 	return Step{}, wait
+}
+
+// isHeldByFormerStandIn reports whether a witness's restart has seated the process that moveToUnheard left behind, which its host would not start again.
+func (l *Layout) isHeldByFormerStandIn(g *Group, s Slot) bool {
+	isStray := s.Voter.exists() && !slices.Contains([]string{s.Home.Addr, s.Second.Addr, s.Heir.Addr}, s.Voter.Addr)
+	return isStray && witness.Is(g.Number) && l.hasLostOneOfTwo() && l.isLost(s.Home) && s.Second.runs() && !l.isLost(s.Second) && g.hasHeirOn(s.Second.Name)
 }
 
 // nextToRestart wakes no empty process until every slot has one, and leaves a witness alone that can restart by itself.
