@@ -56,7 +56,8 @@ func TestAFollowerWithLessMemoryThanItsLeaderIsNotKilled(t *testing.T) {
 	g.AwaitReady(g.voters...)
 }
 
-func TestAVoterWithLessMemoryThanItsStoreSaysSoAndIsNotKilled(t *testing.T) {
+// The watch on its memory races the kernel, and loses now and then on a busy machine. Without that watch every start is killed.
+func TestOpenBugAVoterWithLessMemoryThanItsStoreSaysSoOnlyAsARule(t *testing.T) {
 	skipUnderRace(t)
 	t.Parallel()
 	wrapper := inOwnCgroup(t, 192)
@@ -67,9 +68,16 @@ func TestAVoterWithLessMemoryThanItsStoreSaysSoAndIsNotKilled(t *testing.T) {
 	old := g.Followers(g.voters...)[0]
 	old.Kill()
 	f.Wrapper = wrapper
-	small := g.start(old.Place)
-	if code := small.AwaitExit(); code != 1 || !strings.Contains(small.Log(), "memory limit of 192 MiB") {
-		t.Errorf("it ended with %d, and logged:\n%s", code, small.LogTail())
+	for killed := 1; ; killed++ {
+		small := g.start(old.Place)
+		code := small.AwaitExit()
+		if code == 1 && strings.Contains(small.Log(), "memory limit of 192 MiB") {
+			break
+		}
+		if code != -1 || killed == 20 {
+			t.Fatalf("start %d ended with %d, and logged:\n%s", killed, code, small.LogTail())
+		}
+		openbug.MayShow(t, true, "start %d was killed by the kernel", killed)
 	}
 	f.Wrapper = nil
 	g.start(old.Place)

@@ -18,6 +18,6 @@ A voter that dies within a second of its seating may have no record. Passing the
 **A voter that returned with less memory than its store** was killed as it loaded it, with no word in its log, since its governor runs on the loop and that was blocked. Until it has its store, a goroutine now watches its memory.
 At 85% of the limit, and after a collection, it logs what to do and exits. The size of its files cannot tell that beforehand, since they are compressed.
 
-**Tests.** `test.TestAFollowerWithLessMemoryThanItsLeaderIsNotKilled`, in which the follower is killed without the fix, and `sim.TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced`. The last two parts have `sim.TestVotersThatRestartKnowTheStoreLimitOfOneThatIsDown` and `test.TestAVoterWithLessMemoryThanItsStoreSaysSoAndIsNotKilled`.
+**Tests.** `test.TestAFollowerWithLessMemoryThanItsLeaderIsNotKilled`, in which the follower is killed without the fix, and `sim.TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced`. The last two parts have `sim.TestVotersThatRestartKnowTheStoreLimitOfOneThatIsDown` and `test.TestOpenBugAVoterWithLessMemoryThanItsStoreSaysSoOnlyAsARule`.
 
 **A second reader** saw the simulator's test fail without the fix. By reading, a move goes by the least limit too, a restore asks every slot for its own, and only a seated voter can lower it.
