@@ -20,7 +20,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/writeid"
@@ -56,48 +55,38 @@ func TestAFollowerWithLessMemoryThanItsLeaderIsNotKilled(t *testing.T) {
 	g.AwaitReady(g.voters...)
 }
 
-// The watch on its memory races the kernel, and loses now and then on a busy machine. Without that watch every start is killed.
-func TestOpenBugAVoterWithLessMemoryThanItsStoreSaysSoOnlyAsARule(t *testing.T) {
-	skipUnderRace(t)
-	t.Parallel()
-	wrapper := inOwnCgroup(t, 192)
-	f := rigtest.New(t, rig.Options{})
-	g := bootGroup(t, f)
-	value := strings.Repeat("v", 100_000)
-	g.pipeline(2500, func(i int) []any { return []any{"SET", i, value} })
-	old := g.Followers(g.voters...)[0]
-	old.Kill()
-	f.Wrapper = wrapper
-	for killed := 1; ; killed++ {
-		small := g.start(old.Place)
-		code := small.AwaitExit()
-		if code == 1 && strings.Contains(small.Log(), "memory limit of 192 MiB") {
-			break
-		}
-		if code != -1 || killed == 20 {
-			t.Fatalf("start %d ended with %d, and logged:\n%s", killed, code, small.LogTail())
-		}
-		openbug.MayShow(t, true, "start %d was killed by the kernel", killed)
-	}
-	f.Wrapper = nil
-	g.start(old.Place)
-	g.expectWhole()
+func TestAVoterWithLessMemoryThanItsStoreSaysSoAndIsNotKilled(t *testing.T) {
+	startWithTooLittleMemory(t, false)
 }
 
-func TestOpenBugAVoterThatIsBehindCanBeKilledBeforeItSaysWhy(t *testing.T) {
+func TestAVoterThatIsBehindAStoreTooLargeForItSaysSoAndIsNotKilled(t *testing.T) {
+	startWithTooLittleMemory(t, true)
+}
+
+func startWithTooLittleMemory(t *testing.T, isBehind bool) {
 	skipUnderRace(t)
 	t.Parallel()
-	wrapper := inOwnCgroup(t, 192)
+	wrapper := inOwnCgroup(t, 256)
 	f := rigtest.New(t, rig.Options{})
 	g := bootGroup(t, f)
-	old := g.Followers(g.voters...)[0]
-	old.Kill()
+	var old *rig.Process
+	killFollower := func() {
+		old = g.Followers(g.voters...)[0]
+		old.Kill()
+	}
+	if isBehind {
+		killFollower()
+	}
 	value := strings.Repeat("v", 100_000)
-	g.pipeline(2500, func(i int) []any { return []any{"SET", i, value} })
+	g.pipeline(3400, func(i int) []any { return []any{"SET", i, value} })
+	if !isBehind {
+		killFollower()
+	}
 	f.Wrapper = wrapper
 	small := g.start(old.Place)
-	code := small.AwaitExit()
-	openbug.MayShow(t, !strings.Contains(small.Log(), "memory limit of 192 MiB"), "it ended with %d, and did not say why", code)
+	if code := small.AwaitExit(); code != 1 || !strings.Contains(small.Log(), "does not fit this voter's memory limit of 256 MiB") {
+		t.Fatalf("it ended with %d, and logged:\n%s", code, small.LogTail())
+	}
 	f.Wrapper = nil
 	g.start(old.Place)
 	g.expectWhole()

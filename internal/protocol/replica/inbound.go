@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/growth"
 	"example.com/muster/internal/store/session"
 )
 
@@ -69,6 +70,7 @@ func (in *Inbound) takeEntries(c *message.Chunk) (*Replica, error) {
 	if r == nil || c.After != r.History().Position() {
 		return nil, errors.New("its entries follow a state that this process does not have")
 	}
+	growth.Note(len(c.Data))
 	f := binfmt.NewReader(c.Data)
 	for f.More() {
 		index := r.Applied.Index + 1 + uint64(len(in.entries))

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"math"
 
@@ -47,17 +46,14 @@ func (s *server) storeLimit() int64 { return s.voter.LeastStoreLimit(s.budget.St
 func (s *server) memoryIsShort() bool { return s.governor.Short() || s.voter.PeerIsCrowded() }
 
 // watchLoading gives up the start if the group's store turns out not to fit this process's memory limit.
-func (s *server) watchLoading(ctx context.Context) {
+func (s *server) watchLoading() {
 	if s.cfg.Abort == nil || s.isWitness() {
 		return
 	}
-	ctx, s.loaded = context.WithCancel(ctx)
-	go func() {
-		if err := memory.WatchLoading(ctx); err != nil {
-			s.cfg.Abort(fmt.Errorf("%w: raise it to %d MiB, which max_store_mib asks for, and start this voter again",
-				err, memory.ForStore(s.cfg.Fleet.MaxStoreBytes()).Total>>20))
-		}
-	}()
+	s.loaded = memory.WatchLoading(func(err error) {
+		s.cfg.Abort(fmt.Errorf("%w: raise it to %d MiB, which max_store_mib asks for, and start this voter again",
+			err, memory.ForStore(s.cfg.Fleet.MaxStoreBytes()).Total>>20))
+	})
 }
 
 // reviewMemory runs in each turn.

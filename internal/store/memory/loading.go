@@ -1,37 +1,32 @@
 package memory
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"runtime/debug"
-	"time"
+
+	"example.com/muster/internal/store/growth"
 )
 
-const (
-	// hopelessPercent of its limit is far more than a voter could serve with. The rest is for what it loads until it has exited.
-	hopelessPercent = 85
-	// fastestLoad is in bytes a second. It spares a process with much room from waking often.
-	fastestLoad = 4 << 30
-)
+// hopelessPercent of its limit is far more than a voter could serve with. The rest is for what it loads between two checks.
+const hopelessPercent = 85
 
-// WatchLoading returns an error if this process comes close to its cgroup's limit before ctx ends. A process that
-// is loading its store runs no Governor meanwhile, and the kernel would kill it without a word.
-func WatchLoading(ctx context.Context) error {
+// WatchLoading calls abort, which must end the process, if that comes close to its cgroup's limit before stop is called.
+// No Governor can help a process that is loading its store, and the kernel would kill it without a word.
+// The loading waits for each check, so it cannot outrun them however busy the machine is.
+func WatchLoading(abort func(error)) (stop func()) {
 	c := ownCgroup(os.DirFS("/"))
 	if c == nil {
-		return nil
+		return func() {}
 	}
-	for most := c.limit / 100 * hopelessPercent; ctx.Err() == nil; {
-		room := most - Private()
-		if room <= 0 {
-			debug.FreeOSMemory()
-			room = most - Private()
+	isHopeless := func() bool { return Private() >= c.limit/100*hopelessPercent }
+	return growth.Watch(func() {
+		if !isHopeless() {
+			return
 		}
-		if room <= 0 && ctx.Err() == nil {
-			return fmt.Errorf("the store does not fit this voter's memory limit of %d MiB", c.limit>>20)
+		debug.FreeOSMemory()
+		if isHopeless() {
+			abort(fmt.Errorf("the store does not fit this voter's memory limit of %d MiB", c.limit>>20))
 		}
-		time.Sleep(time.Duration(float64(room)/fastestLoad*float64(time.Second)) + time.Millisecond)
-	}
-	return nil
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/store/growth"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -26,6 +27,7 @@ func CheckEntry(ops []byte) error {
 // DecodeEntry is CheckEntry for a caller that will apply the entry. It returns the outline of the
 // writes if they are compressed, and otherwise nil. Any goroutine may call it.
 func DecodeEntry(ops []byte) (*Outlined, error) {
+	growth.Note(len(ops))
 	var op Op
 	d := newDecoder(ops)
 	for _, kind := range [...]Kind{Raise, Remember} {

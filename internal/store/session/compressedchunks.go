@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/muster/internal/store/compress"
+	"example.com/muster/internal/store/growth"
 )
 
 // A chunk of a snapshot may be compressedMark, which is no type of item, and then the chunk as package compress has it.
@@ -80,6 +81,7 @@ var (
 // ExpandChunk returns a chunk's items, which are valid until free is called, and for as long as the chunk is.
 // Any goroutine may call it. A Loader takes chunks in either form.
 func ExpandChunk(chunk []byte) (items []byte, free func(), _ error) {
+	growth.Note(len(chunk))
 	if !isCompressed(chunk) {
 		return slices.Clip(chunk), func() {}, nil
 	}
@@ -89,6 +91,7 @@ func ExpandChunk(chunk []byte) (items []byte, free func(), _ error) {
 	if err != nil {
 		return nil, func() {}, fmt.Errorf("a chunk of the snapshot: %w", err)
 	}
+	growth.Note(len(items))
 	kept := expandedChunks.Get().(*[]byte)
 	*kept = append((*kept)[:0], items...)
 	return *kept, func() { expandedChunks.Put(kept) }, nil

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/muster/internal/store/compress"
+	"example.com/muster/internal/store/growth"
 )
 
 // An entry's writes may be compressed. Expanding them gives back the very same bytes, so no other rule of the store changes.
@@ -52,6 +53,7 @@ func (s *Store) ApplyDecoded(writes []byte, o *Outlined, enter func()) (isVoid b
 		writes, isVoid = s.expand(x, o)
 		s.hashedIDs = o.ids
 	}
+	growth.Note(len(writes) + postingsPerAdvance*postingBytes)
 	enter()
 	s.Apply(writes)
 	s.hashedIDs = nil

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/store/growth"
 )
 
 // replies is a replyQueue with a hash index.
@@ -103,6 +105,7 @@ func (rs *replies) index() {
 	}
 	rs.shards = new([1 << shardBits]shard)
 	for i := range rs.len {
+		growth.Note(ReplyMemoryBytes - replyBytes)
 		rs.count(rs.at(i), 1)
 		s, hash := rs.locate(rs.at(i).id)
 		s.live++
@@ -113,6 +116,7 @@ func (rs *replies) index() {
 	}
 	for i := range rs.shards {
 		if s := &rs.shards[i]; s.live > 0 {
+			growth.Note(len(s.slots) * (ReplyMemoryBytes - replyBytes))
 			rs.rebuild(s, s.slots[0].hash)
 		}
 	}
