@@ -20,7 +20,7 @@ These are the rest, in whole or in part. This comes from reading the changelog, 
 | Two operators who begin a new authority with `--offline` [split the fleet's files](bundle.md) | A command that joins them |
 | A slot that an heir holds [has no further heir](heirs.md), and a mount point cannot be moved aside | A known issue with a test |
 | With their defaults, stock libraries [stay with a frozen leader](../docs/start/redis-libraries.md) | A line among the faults of other programs |
-| Under 256 MiB, unread replies [can get a leader killed](../docs/operate/memory.md). A pipeline of over 100 MiB whose replies are not read is cut | A refusal to start in so little, and a limit |
+| A pipeline of over 100 MiB whose replies are not read is cut | An entry in the limits |
 | On starved cores, the outside check [saw clients shut out, and calls outlast their contexts](runs/threads-and-diffs.md) | A run that shows whether starvation was the cause |
 | Failovers of a large or often frozen leader [miss their aims](../docs/evidence/benchmarks.md). With hundreds of groups, listings can wait for a whole resize, and a route can need IP fragments | Lines in the known issues, and a run of the last |
 | Users' certificates never expire, and voters [log no failed handshake](audit-lines.md) | Lines in SECURITY.md |

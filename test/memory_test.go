@@ -92,6 +92,24 @@ func startWithTooLittleMemory(t *testing.T, isBehind bool) {
 	g.expectWhole()
 }
 
+func TestAVoterRefusesToStartUnderLessThanTheLeastMemoryLimit(t *testing.T) {
+	skipUnderRace(t)
+	t.Parallel()
+	wrapper := inOwnCgroup(t, 255)
+	f := rigtest.New(t, rig.Options{})
+	g := bootGroup(t, f)
+	old := g.Followers(g.voters...)[0]
+	old.Kill()
+	f.Wrapper = wrapper
+	small := g.start(old.Place)
+	if code := small.AwaitExit(); code != 1 || !strings.Contains(small.Log(), "at least 256 MiB") {
+		t.Fatalf("it ended with %d, and logged:\n%s", code, small.LogTail())
+	}
+	f.Wrapper = nil
+	g.start(old.Place)
+	g.expectWhole()
+}
+
 func skipUnderRace(t *testing.T) {
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("the race detector multiplies memory")

@@ -15,9 +15,9 @@ The greeting between voters has one more field, which older builds ignore.
 **A leader that started while that voter was down** did not know its figure. From level 8 the leader puts it in the roster, with its next record of progress. It stays with an absent slot through a roll call, and goes when a new process is seated.
 A voter that dies within a second of its seating may have no record. Passing the figures from voter to voter would not have outlasted a power cut.
 
-**A voter that returned with less memory than its store** was killed as it loaded it, with no word in its log, since its governor runs on the loop and that was blocked. Until it has its store, a goroutine now watches its memory.
+**A voter that returned with less memory than its store** was killed as it loaded it, with no word in its log, since its governor runs on the loop and that was blocked. Until it has its store, it now [checks its memory as it loads](a-voter-that-was-behind-was-killed-without-a-word.md).
 At 85% of the limit, and after a collection, it logs what to do and exits. The size of its files cannot tell that beforehand, since they are compressed.
 
-**Tests.** `test.TestAFollowerWithLessMemoryThanItsLeaderIsNotKilled`, in which the follower is killed without the fix, and `sim.TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced`. The last two parts have `sim.TestVotersThatRestartKnowTheStoreLimitOfOneThatIsDown` and `test.TestOpenBugAVoterWithLessMemoryThanItsStoreSaysSoOnlyAsARule`.
+**Tests.** `test.TestAFollowerWithLessMemoryThanItsLeaderIsNotKilled`, in which the follower is killed without the fix, and `sim.TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced`. The last two parts have `sim.TestVotersThatRestartKnowTheStoreLimitOfOneThatIsDown` and `test.TestAVoterWithLessMemoryThanItsStoreSaysSoAndIsNotKilled`.
 
 **A second reader** saw the simulator's test fail without the fix. By reading, a move goes by the least limit too, a restore asks every slot for its own, and only a seated voter can lower it.

@@ -10,6 +10,15 @@
 
 **Cost.** A learner that comes within 15% of its limit now exits, where it might have scraped through. By reading, a voter that a roll call seats while it is behind may still end its watch early.
 
-**Still open.** The watch races with the catching up, which does not wait for it. On a very busy machine the kernel won once in 25 runs. The loop itself would have to look before it takes more.
+**The watch then raced with the loading,** which did not wait for it. On a very busy machine the kernel won once in 25 runs, and once in CI.
+The goroutine is gone. The store itself now notes each chunk that it expands, each entry that it checks or applies, and the replies that it indexes (package `growth`). After each 256 KiB the caller reads the process's memory, and every other loader waits for it.
 
-**Test.** `test.TestOpenBugAVoterThatIsBehindCanBeKilledBeforeItSaysWhy`.
+| where to check | why not |
+|---|---|
+| at each read of a file, or each turn of the loop | a log of values that compress well gives gigabytes for a few reads, and one turn can apply all the entries that stand in for a snapshot |
+| where a slab is taken | large records, replies, events and the chunks that are expanded ahead take no slab |
+| a function that is passed to each loader | it would go through five packages, and memory belongs to the process anyway |
+
+It costs a serving voter one atomic load for each of those steps. A single entry that makes over 15% of the limit from a few bytes could still outrun it.
+
+**Tests.** `session.TestLoadingASnapshotWaitsForEachCheckOfTheMemory`, `session.TestApplyingEntriesWaitsForEachCheckOfTheMemory`, `test.TestAVoterWithLessMemoryThanItsStoreSaysSoAndIsNotKilled` and `test.TestAVoterThatIsBehindAStoreTooLargeForItSaysSoAndIsNotKilled`.

@@ -5,3 +5,6 @@
 The test is now `TestOpenBugAVoterWithLessMemoryThanItsStoreSaysSoOnlyAsARule`, and **is weaker**. A kill is the symptom of [an open bug](../bugs/a-voter-that-was-behind-was-killed-without-a-word.md), and is followed by another start. Any other end fails at once, and so do twenty kills. Its load and its limit are the same.
 
 **Second reading** (another model): that is true, and the test still fails without the watch. One that usually lost would pass.
+
+**It is strict again,** under its first name, now that the loader checks for room. So is its twin for a voter that is behind. Each allows one start, which must exit with 1 and say why.
+Their limit is now 256 MiB, since a voter [refuses to start under 192](../bugs/a-voter-started-in-too-little-memory.md). Their store has grown with it, from 250 MB to 340.

@@ -11,24 +11,25 @@ import (
 )
 
 // newBudget returns the memory budget for max_store_mib, made smaller if the
-// process's cgroup would kill it first.
-func (s *server) newBudget() memory.Budget {
+// process's cgroup would kill it first. It refuses a limit that no budget is known to fit.
+func (s *server) newBudget() (memory.Budget, error) {
 	wanted := memory.ForStore(s.cfg.Fleet.MaxStoreBytes())
 	limit, err := memlimit.FromCgroup()
 	if err != nil { // there is no limit, or none that can be read
-		return wanted
+		return wanted, nil
 	}
 	budget := wanted.Within(int64(min(limit, math.MaxInt64)))
 	switch {
+	case s.isWitness(): // which has no sessions and no clients
 	case budget.Total < memory.LeastTotal:
-		s.log.Error("the memory limit is so low that clients which do not read their replies could get this voter killed: raise it",
-			"limit_mib", budget.Total>>20, "least_mib", memory.LeastTotal>>20, "store_mib", budget.Store>>20)
-	case budget != wanted && !s.isWitness(): // which stores no session
+		return budget, fmt.Errorf("the memory limit is %d MiB, and clients that do not read their replies could get this voter killed: raise it to at least %d MiB",
+			budget.Total>>20, memory.LeastTotal>>20)
+	case budget != wanted:
 		s.log.Warn("the memory limit is too low for max_store_mib, so this voter's group answers OOM sooner: "+
 			"raise the limit, or lower max_store_mib",
 			"limit_mib", budget.Total>>20, "needed_mib", wanted.Total>>20, "store_mib", budget.Store>>20)
 	}
-	return budget
+	return budget, nil
 }
 
 // loweredStoreLimit returns the size of store that fits this process's memory limit, or 0 if max_store_mib does.

@@ -1,37 +1,47 @@
 package session
 
 import (
-	"runtime"
-	"strconv"
 	"testing"
-	"time"
+
+	"example.com/muster/internal/store/growth"
 )
 
-// A table that is copied as a whole when it grows or shrinks would stop all five voters at the same entry.
-func TestNoEntryAllocatesInProportionToTheStore(t *testing.T) {
-	const sessions, perEntry, most = 100_000, 200, 512 << 10
+// Values that compress well make a few bytes of input into many of memory.
+func TestLoadingASnapshotWaitsForEachCheckOfTheMemory(t *testing.T) {
 	s := New()
 	s.RaiseLevel(NewestLevel)
-	do(s, Op{Kind: Subscribe, Key: []byte("billing")})
-	check := func(what string, step func()) {
-		var before, after runtime.MemStats // which are exact, as the runtime's metrics are not
-		runtime.ReadMemStats(&before)
-		step()
-		runtime.ReadMemStats(&after)
-		if n := after.TotalAlloc - before.TotalAlloc; n > most {
-			t.Fatalf("%s allocated %d KiB among %d sessions", what, n>>10, s.sessions.len())
+	for i := range 160 {
+		do(s, Op{Kind: Set, Key: key(i), Value: make([]byte, 100_000)})
+	}
+	view, l := s.View(), NewLoader()
+	defer view.Close()
+	view.Compress(nil, false)
+	check := boundedGrowth(t, l.store)
+	defer growth.Watch(check)()
+	for chunk := view.Next(nil); chunk != nil; chunk = view.Next(chunk) {
+		if err := l.Add(chunk); err != nil {
+			t.Fatal(err)
 		}
 	}
-	var b Batch
-	for i := range sessions {
-		b.Add(&Op{Kind: Set, Key: strconv.AppendInt(nil, int64(i), 10), TTL: time.Second})
-		if b.Len() == perEntry {
-			check("an entry", func() { s.Apply(b.Writes()) })
-			b.Reset()
+	check()
+}
+
+func TestApplyingEntriesWaitsForEachCheckOfTheMemory(t *testing.T) {
+	s := New()
+	check := boundedGrowth(t, s)
+	defer growth.Watch(check)()
+	for i := range 160 {
+		s.ApplyEntry(encodeOps(Op{Kind: Set, Key: key(i), Value: make([]byte, 100_000)}), func() {})
+	}
+	check()
+}
+
+func boundedGrowth(t *testing.T, s *Store) (check func()) {
+	var last int64
+	return func() {
+		if grown := s.Bytes() - last; grown > 2<<20 {
+			t.Errorf("the store has grown by %d bytes since the last check", grown)
 		}
+		last = s.Bytes()
 	}
-	for s.sessions.len() > 0 {
-		check("expiry", func() { s.Advance(s.Now() + time.Second) })
-	}
-	check("a snapshot", func() { s.View().Close() })
 }
