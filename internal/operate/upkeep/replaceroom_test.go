@@ -45,3 +45,21 @@ func TestReplaceTriesADiskThatIsSmallerThanTheStoreInMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestReplaceRefusesADiskThatIsSmallerThanItsLeadersSnapshot(t *testing.T) {
+	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
+		f.Edit = func(s *adminapi.Status) bool {
+			s.CopyBytes = 12 << 20
+			if s.Slot == 4 {
+				s.Role, s.State, s.Usage = voter.NoRole, voter.Joining, adminapi.Usage{DiskSize: 1 << 30, DiskFree: 11 << 20}
+			}
+			return true
+		}
+		ctx, cancel := context.WithTimeout(f.T.Context(), time.Minute)
+		defer cancel()
+		_, err := Replace(ctx, m.Client, fleet.Voter{Slot: 4}, f.Config.Addr(0, 4))
+		if said := fmt.Sprint(err); !strings.Contains(said, "no order was given") || !strings.Contains(said, "muster discard") {
+			f.T.Errorf("it should have refused: %s", said)
+		}
+	})
+}
