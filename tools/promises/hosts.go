@@ -115,6 +115,31 @@ func hintsBehind(float64) {
 	readBack()
 }
 
+// vouchForSharedHosts follows a crash of three hosts that had served alone, which looks like their restore.
+// The witnesses on them must latch, and nothing may be served until one plan, which lists no loss, has been confirmed.
+func vouchForSharedHosts() {
+	const why = "three shared hosts had served alone, and crashed"
+	var voters []*voter
+	for g, row := range w.homes()[:w.groups] {
+		for _, addr := range row {
+			voters = append(voters, &voter{group: g, addr: addr})
+		}
+	}
+	lift := ban(p(5, 466), why, voters...)
+	for _, row := range w.rows("witness") {
+		latched := await(patience, func() bool {
+			return !slices.ContainsFunc(row, func(addr string) bool { return !isLatchedBySharing(addr) })
+		})
+		expect(p(5, 466), latched, "a witness did not latch, though %s:%s", why, describe(row))
+	}
+	command := []string{"recover", "--all", "--not-restored", "--timeout", "20s"}
+	plan, _ := w.operate(command...)
+	lift()
+	if expect(p(28, 466), codeIn(plan) != "" && len(plansIn(plan)) == 0, "the plan was not one that loses nothing:\n%s", plan) {
+		once(p(466), append(command, "--confirm", codeIn(plan))...)
+	}
+}
+
 // hosts has an operator rotate every credential, change users and resize, while machines fail.
 func hosts(seconds float64) {
 	machines := startMachines(5)
@@ -167,7 +192,7 @@ func hosts(seconds float64) {
 	}
 	operator.Wait()
 
-	// One machine is dead and one frozen through a whole change of authority and keys. The others then lose power too.
+	// One machine is dead and one frozen through a whole change of authority and keys. The others may then restart too.
 	machines[0].signal(syscall.SIGKILL)
 	machines[1].signal(syscall.SIGSTOP)
 	rotateAuthority("--unchecked")
@@ -175,14 +200,20 @@ func hosts(seconds float64) {
 		insist(p(94), "rotate", what, "--unchecked")
 	}
 	expect(p(13, 94), served(0, patience) && served(1, patience), "three machines did not serve after a rotation")
-	if w.rng.IntN(2) == 0 {
-		for _, m := range machines[2:] {
-			m.signal(syscall.SIGKILL)
-			m.start()
-		}
+	way := draw("go on", "shut down", "crash")
+	countFault("three machines " + way + " after a rotation")
+	if way != "go on" {
+		inEach(machines[2:], func(m *machine) {
+			m.signal(map[string]syscall.Signal{"shut down": syscall.SIGTERM, "crash": syscall.SIGKILL}[way])
+			<-m.ended
+		})
+		inEach(machines[2:], func(m *machine) { m.start() })
 	}
 	machines[0].start()
 	machines[1].signal(syscall.SIGCONT)
+	if way == "crash" {
+		vouchForSharedHosts()
+	}
 	ok := await(patience, allServe)
 	expect(p(4, 94, 101), ok, "the machines that had missed a rotation did not come back:%s", describe(slices.Concat(w.homes()[:2]...)))
 	insist(p(94), "move", "--finish")

@@ -388,13 +388,15 @@ func hostsBack() {
 	aftermath.harmed.Store("hosts", true)
 }
 
+func isLatchedBySharing(addr string) bool {
+	s := statusOf(addr)
+	return s.State == "recovery-required" && strings.Contains(s.Reason, "it shares its groups' hosts")
+}
+
 // unlatchSharingWitnesses ends the latch of witnesses that have seen three shared hosts go on alone, and no other latch.
 // Its word is true only of a majority of the hosts. But it keeps the records, so the groups must restart unaided and lose nothing.
 func unlatchSharingWitnesses() {
-	isLatched := func(v *voter) bool {
-		s := statusOf(v.addr)
-		return s.State == "recovery-required" && strings.Contains(s.Reason, "it shares its groups' hosts")
-	}
+	isLatched := func(v *voter) bool { return isLatchedBySharing(v.addr) }
 	await(25, func() bool {
 		return !slices.ContainsFunc(w.witnesses, func(vs []*voter) bool {
 			if !slices.ContainsFunc(vs, isLatched) {
