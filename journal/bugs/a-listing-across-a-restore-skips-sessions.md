@@ -32,6 +32,9 @@ If hash slots have also moved, a changed count or hash can cancel a changed tag,
 
 **It is an open bug again.** The proof is only of cursors that name a row. A reviewer (a model) pointed out that cursors in the order of hashes would be a fix, at the price of another index. That was not built.
 
+**Two more ways were weighed, and not built.** A restore could put each session back in the row that it had, so that an old cursor stayed right and needed no tag. But backups have no rows, and a restore into other groups, or a salvage, merges sessions whose rows collide.
+A tag that counts the clock's ticks differs for certain between restores that are more than a tick and less than a whole turn apart. But a rollback of whole machines, which is what makes a restore forgotten, can take their clocks back too, and two restores in one tick would share a tag for certain.
+
 **Tests.** `session.TestOpenBugARestoreThatNothingRemembersCanShareItsTag`, `session.TestWitnessesThatWentBackPastARestoreRarelyGiveItsTag`, `session.TestAnUpgradeEndsNoListingAndTheNextRestoreEndsAll`,
 `test.TestAListingThatSpansARestoreFailsRatherThanSkipSessions`, `session.TestACursorFromBeforeARestoreIsRefused`, `proxy.TestAScanKeepsACursorsTagAndStartsAgainAfterARestore`,
 `session.TestNoRestoreHasTheTagOfTheOneBefore`, `session.TestWithWitnessesNoTagComesAgainThoughEveryDiskIsLost` and `sim.TestARestoreOnEmptyDisksIsNumberedFromTheWitnesses`.

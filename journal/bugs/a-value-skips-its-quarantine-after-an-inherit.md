@@ -37,3 +37,13 @@ Now that [revocations are kept by alias](one-users-revocations-refused-anothers-
 | a renewal returns the first token, which the heir's end revokes | a value that is kept ready soon falls under its hash slot's floor, and no renewal could then mend it |
 | a renewal's token is odd, and the heir's end is noted among the recent revocations | at over 800 revocations a second the note goes before the sweep comes. In a quiet group it stays, and refuses a later, honest renewal |
 | a token also has the number of its take, and an `INHERIT` notes that number until an hour after the sweep | **this one would work.** It needs a longer token, which every group must read before any issues one, and a table without a bound in snapshots and parcels |
+
+## A third look
+
+Three more ways were worked out on paper. None was built.
+
+| way | why not |
+|---|---|
+| refuse a renewal once the reservation is older than the sweeper's grace | the first token still works until the sweep, and a take, an `INHERIT` and an end can all fall within the grace. It only narrows the window |
+| refuse `INHERIT` of a value whose pool has a quarantine | the sessions' group cannot tell such a pool. To refuse it for every pool would break handovers that work today |
+| the heir's end leaves a mark that refuses the alias. A sweep that meets one releases whatever token that take has now, revokes that token, and clears the mark | it needs no longer token. But a release that ignores the token rests on the mark alone, so a mark that a `recover` or a move mislaid would give one value to two sessions, which is worse than this bug. It also holds up fixed addresses in pools with no quarantine, and is a new table in snapshots and parcels |

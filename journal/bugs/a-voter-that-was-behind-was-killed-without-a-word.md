@@ -8,7 +8,7 @@
 
 **Fix.** The watch lasts until the voter has applied its own seating.
 
-**Cost.** A learner that comes within 15% of its limit now exits, where it might have scraped through. By reading, a voter that a roll call seats while it is behind may still end its watch early.
+**Cost.** A learner that comes within 15% of its limit now exits, where it might have scraped through.
 
 **The watch then raced with the loading,** which did not wait for it. On a very busy machine the kernel won once in 25 runs, and once in CI.
 The goroutine is gone. The store itself now notes each chunk that it expands, each entry that it checks or applies, and the replies that it indexes (package `growth`). After each 256 KiB the caller reads the process's memory, and every other loader waits for it.
@@ -19,6 +19,7 @@ The goroutine is gone. The store itself now notes each chunk that it expands, ea
 | where a slab is taken | large records, replies, events and the chunks that are expanded ahead take no slab |
 | a function that is passed to each loader | it would go through five packages, and memory belongs to the process anyway |
 
+On a very busy machine, 45 starts of 45 said why: with a whole log and an old one, with values of 1 MB that compress, of 1 KB that do not, and of 100 bytes with IDs, and three times in a roll call.
 It costs a serving voter one atomic load for each of those steps. A single entry that makes over 15% of the limit from a few bytes could still outrun it.
 
 **Tests.** `session.TestLoadingASnapshotWaitsForEachCheckOfTheMemory`, `session.TestApplyingEntriesWaitsForEachCheckOfTheMemory`, `test.TestAVoterWithLessMemoryThanItsStoreSaysSoAndIsNotKilled` and `test.TestAVoterThatIsBehindAStoreTooLargeForItSaysSoAndIsNotKilled`.
