@@ -29,37 +29,34 @@ func TestAReplacementNeedsRoomForItsGroupsSessions(t *testing.T) {
 	}
 }
 
-func TestReplaceTriesADiskThatIsSmallerThanTheStoreInMemory(t *testing.T) {
+// expectReplaceSays runs a replace whose claimant is never seated, and has the free room that edit returns.
+func expectReplaceSays(t *testing.T, edit func(*adminapi.Status) (diskFree int64), parts ...string) {
 	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
 		f.Edit = func(s *adminapi.Status) bool {
+			free := edit(s)
 			if s.Slot == 4 {
-				s.Role, s.State, s.Usage = voter.NoRole, voter.Joining, adminapi.Usage{DiskSize: 1 << 30, DiskFree: s.StoreBytes / 2}
+				s.Role, s.State, s.Usage = voter.NoRole, voter.Joining, adminapi.Usage{DiskSize: 1 << 30, DiskFree: free}
 			}
 			return true
 		}
 		ctx, cancel := context.WithTimeout(f.T.Context(), time.Minute)
 		defer cancel()
 		_, err := Replace(ctx, m.Client, fleet.Voter{Slot: 4}, f.Config.Addr(0, 4))
-		if said := fmt.Sprint(err); !strings.Contains(said, "the order stands") || !strings.Contains(said, "of disk free") {
-			f.T.Errorf("it should have given the order, and then named the disk: %s", said)
+		for _, part := range parts {
+			if !strings.Contains(fmt.Sprint(err), part) {
+				f.T.Errorf("it should have said %q: %v", part, err)
+			}
 		}
 	})
 }
 
+func TestReplaceTriesADiskThatIsSmallerThanTheStoreInMemory(t *testing.T) {
+	expectReplaceSays(t, func(s *adminapi.Status) int64 { return s.StoreBytes / 2 }, "the order stands", "of disk free")
+}
+
 func TestReplaceRefusesADiskThatIsSmallerThanItsLeadersSnapshot(t *testing.T) {
-	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
-		f.Edit = func(s *adminapi.Status) bool {
-			s.CopyBytes = 12 << 20
-			if s.Slot == 4 {
-				s.Role, s.State, s.Usage = voter.NoRole, voter.Joining, adminapi.Usage{DiskSize: 1 << 30, DiskFree: 11 << 20}
-			}
-			return true
-		}
-		ctx, cancel := context.WithTimeout(f.T.Context(), time.Minute)
-		defer cancel()
-		_, err := Replace(ctx, m.Client, fleet.Voter{Slot: 4}, f.Config.Addr(0, 4))
-		if said := fmt.Sprint(err); !strings.Contains(said, "no order was given") || !strings.Contains(said, "muster discard") {
-			f.T.Errorf("it should have refused: %s", said)
-		}
-	})
+	expectReplaceSays(t, func(s *adminapi.Status) int64 {
+		s.CopyBytes = 12 << 20
+		return 11 << 20
+	}, "no order was given", "muster discard")
 }
