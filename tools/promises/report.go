@@ -69,7 +69,7 @@ func report(paths []string, finished bool) int {
 				brokenIn[n] = append(brokenIn[n], r.Scenario)
 			}
 		}
-		if len(v.examples) == 0 && r.Complete && (honest == nil || r.Wide || r.Scenario == "proxy" || slices.Contains([]string{"crashes", "features", "owners", "overload", "pools", "reserve", "udsf"}, r.Scenario)) {
+		if options.forge && len(v.examples) == 0 && r.Complete && (honest == nil || r.Wide || r.Scenario == "proxy" || slices.Contains([]string{"crashes", "features", "owners", "overload", "pools", "reserve", "udsf"}, r.Scenario)) {
 			honest = append(honest, r)
 		}
 	}
