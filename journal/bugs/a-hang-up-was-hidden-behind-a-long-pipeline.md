@@ -61,4 +61,18 @@ Refusing the late write is no way out. It may arrive well before its connection'
 The same holds if the proxy's own socket is full: a loader that has gone looks like one that will send for ever. The old write was never answered, so the history stays linearizable.
 The old test raced a full buffer, and so could assert nothing. The new one plays the proof's bytes.
 
-It does not cover a local program on a kernel that does not answer, since `/proc/net/tcp` would show that socket's state. Reading that for each command would be far too slow, but the proxy could read it only when it cannot drain. That was not built, and stays a known issue.
+It does not cover a local program on a kernel that does not answer, since `/proc/net/tcp` would show that socket's state.
+
+## A kernel that does not answer
+
+**Fix.** Before it listens on TCP, the proxy makes a connection to itself and asks about it. If the kernel does not answer, or gives no window, the proxy does not start, and names `unix:PATH`.
+
+| option | why not |
+|---|---|
+| Read `/proc/net/tcp` when the proxy cannot drain | Small writes hide a hang-up with no buffer full, so it would have to be read at almost every arrival. It lists every socket, and has no window |
+| Before Linux 5.4, ask about every connection before each command | It helps only kernels that have `tcp_diag`, costs some microseconds for each connection, and there was no such kernel to try it on |
+| Refuse only local connections | A local program can bind any of the machine's addresses, and the error would come at the first call instead of the start |
+
+**Cost.** On such a kernel, or in a sandbox without `sock_diag`, a program that cannot use a Unix socket cannot use the proxy. Nor can one on another machine, which gains nothing by that.
+
+**Test.** `proxy.TestOnlyAUnixSocketIsOpenedOnAKernelThatWouldHideAHangUp`. The real proxy was also started under a filter of system calls that refuses netlink sockets. No old kernel was tried.

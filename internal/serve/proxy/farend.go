@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"unsafe"
 
@@ -15,7 +16,7 @@ import (
 type farEnd int
 
 const (
-	outOfSight farEnd = iota // it is in another network namespace, or the kernel will not say
+	outOfSight farEnd = iota // it is in another network namespace, or has been reset
 	idle                     // nothing would hold back its next byte, or its hang-up
 	sending
 	hungUp
@@ -32,6 +33,28 @@ func openDiagnostics() diagnostics {
 	return diagnostics(fd)
 }
 
+var errNoDiagnostics = errors.New("this kernel does not show the proxy when a program hangs up on a TCP connection, so its old writes could replace later ones. " +
+	"TCP needs Linux 5.4 or later, the module tcp_diag and the right to netlink sockets, and unix:PATH needs none of those")
+
+// check finds out whether the kernel answers, with a connection of its own.
+func (d diagnostics) check() error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	socket, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	// This asks about the end that has dialled, which is certain to be established.
+	if state, _ := d.ask(questionAbout(socket.LocalAddr(), socket.RemoteAddr())); state == outOfSight {
+		return errNoDiagnostics
+	}
+	return nil
+}
+
 // A question and its answer each follow the 16 bytes of a netlink header.
 //
 //	question: family, protocol, wanted attributes, 0, states (4), socket (48)
@@ -44,9 +67,9 @@ const (
 	answerStateAt, answerUnackedAt = unix.NLMSG_HDRLEN + 1, unix.NLMSG_HDRLEN + 60
 )
 
-// questionAbout returns the question about a connection's far end.
-func questionAbout(socket *net.TCPConn) []byte {
-	far, near := socket.RemoteAddr().(*net.TCPAddr), socket.LocalAddr().(*net.TCPAddr)
+// questionAbout returns the question about a TCP socket, given its own address and its peer's.
+func questionAbout(own, peer net.Addr) []byte {
+	far, near := own.(*net.TCPAddr), peer.(*net.TCPAddr)
 	family, farIP, nearIP := byte(unix.AF_INET), far.IP.To4(), near.IP.To4()
 	if farIP == nil {
 		family, farIP, nearIP = unix.AF_INET6, far.IP, near.IP

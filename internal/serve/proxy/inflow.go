@@ -57,7 +57,7 @@ func (f *inflow) watch(c *conn, fd int32) error {
 	if !isTCP {
 		return nil
 	}
-	c.flow.question = questionAbout(socket)
+	c.flow.question = questionAbout(socket.RemoteAddr(), socket.LocalAddr())
 	c.in.direct.afterLargeRead = func() {
 		if !c.flow.noted.Swap(true) {
 			f.readMu.Lock()

@@ -9,9 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 )
 
@@ -131,35 +128,13 @@ func writeAfterALongPipeline(t *testing.T, pooled bool, how hiding) any {
 	return last.Load()
 }
 
-// Nothing reads the proxy's socket, so the hang-up stays behind the program's commands. Other programs' writes wait only if it has departed.
-func TestOpenBugAKernelThatWillNotSayHidesALocalHangUp(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	program, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer program.Close()
-	socket, err := listener.Accept()
-	require.NoError(t, err)
-	defer socket.Close()
-	require.NoError(t, socket.(*net.TCPConn).SetReadBuffer(4<<10))
-	require.NoError(t, program.(*net.TCPConn).SetWriteBuffer(1<<20))
-	raw, err := program.(*net.TCPConn).SyscallConn()
-	require.NoError(t, err)
-	require.NoError(t, raw.Control(func(fd uintptr) {
-		for pipeline := []byte(strings.Repeat("SET k old\r\n", 1000)); err == nil; {
-			_, err = unix.Write(int(fd), pipeline)
-		}
-	}))
-	if err != unix.EAGAIN {
-		t.Fatal(err)
+func TestOnlyAUnixSocketIsOpenedOnAKernelThatWouldHideAHangUp(t *testing.T) {
+	const silent = diagnostics(-1)
+	if _, err := listen("127.0.0.1:0", silent); err != errNoDiagnostics {
+		t.Errorf("listening on TCP gave %v", err)
 	}
-	require.NoError(t, program.(*net.TCPConn).CloseWrite())
-
-	server := New(Config{Fleet: &stage{T: t}})
-	server.buffered.Add(server.cfg.MaxBuffers / 2) // so that it cannot read ahead
-	c, silent := newConn(server, socket, 1), inflow{diagnostics: -1}
-	c.flow.question = questionAbout(socket.(*net.TCPConn))
-	silent.settle(c)
-	openbug.Shows(t, !c.hasDeparted() && !hasEvent(socket, unix.POLLRDHUP), "a local program has hung up on its writes, and others will not wait for them")
+	t.Chdir(t.TempDir()) // since the path of a socket must be short
+	listener, err := listen("unix:socket", silent)
+	require.NoError(t, err)
+	listener.Close()
 }

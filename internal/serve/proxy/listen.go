@@ -12,9 +12,19 @@ import (
 )
 
 // Listen opens HOST:PORT, or unix:PATH. Only the proxy's own user may connect to the second.
+// The first is refused if the kernel would hide a program's hang-up: see inflow.go.
 func Listen(address string) (net.Listener, error) {
+	d := openDiagnostics()
+	defer syscall.Close(int(d))
+	return listen(address, d)
+}
+
+func listen(address string, d diagnostics) (net.Listener, error) {
 	path, isUnix := strings.CutPrefix(address, "unix:")
 	if !isUnix {
+		if err := d.check(); err != nil {
+			return nil, err
+		}
 		return net.Listen("tcp", address)
 	}
 	if path == "" || path[0] == '@' {
