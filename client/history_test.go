@@ -3,10 +3,12 @@
 package client_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
@@ -84,6 +86,54 @@ func TestAWriteReportsTheLossOfASessionWhoseHashSlotHasSinceMoved(t *testing.T) 
 	f.MustRun("move", "--key", inGroup1, "--to", "0")
 	if _, err := sessions.Create(t.Context(), alias+"k", "smf", nil, client.Alias(alias)); !errors.Is(err, client.ErrLost) {
 		t.Errorf("a write that takes the alias got %v", err)
+	}
+}
+
+// The group that has the hash slots now is down, so the probe cannot win its race with the write.
+func TestAWriteReportsALossInAGroupThatItsHashSlotOnlyPassedThrough(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 3})
+	groups := f.Boot()
+	dial := func() *client.Client { return rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[2]}) }
+	// Both end in group 0, where the first begins. The second begins in group 2, which also has the aliases.
+	stores, other := map[string]*client.Store[[]byte]{"{b}": client.Bytes(dial()), "{d}": client.Bytes(dial())}, dial().Raw()
+	for key, sessions := range stores {
+		must(sessions.Create(t.Context(), key, "smf", nil, client.Alias("{a}"+key)))
+		f.MustRun("move", "--key", key, "--to", "1")
+	}
+	loseGroup1(f, groups[1])
+	for key := range stores {
+		f.Await("the alias is free", func() error {
+			if reply, err := other.Read(t.Context(), wordsOn("ALIAS.GET KEY", "{a}"+key)); err != nil || reply[1] != '-' {
+				return fmt.Errorf("it gives %q, %v", reply, err)
+			}
+			return nil
+		})
+		f.MustRun("move", "--key", key, "--to", "0")
+	}
+	rig.Kill(groups[0]...)
+	take := func(ctx context.Context, key string) error {
+		_, err := stores[key].Create(ctx, "{a}heir"+key, "smf", nil, client.Alias("{a}"+key))
+		return err
+	}
+	for key := range stores {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if err := take(ctx, key); err == nil {
+			t.Fatalf("a write has taken the alias of %s", key)
+		}
+	}
+	f.AwaitReady(f.StartGroup(0)...)
+	for key := range stores {
+		f.Await("the loss is reported", func() error {
+			err := take(t.Context(), key)
+			if err == nil {
+				t.Fatalf("a write has taken the alias of %s", key)
+			} else if errors.Is(err, client.ErrLost) {
+				return nil
+			}
+			return err
+		})
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 // A loss is found by a call to the group that has it. But once a session is lost, its alias is freed,
@@ -39,7 +41,8 @@ type probe struct {
 	suspects []suspect
 	began    time.Duration
 	done     chan struct{}
-	err      error // is set before done is closed
+	err      error       // is set before done is closed
+	stale    atomic.Bool // it has failed only because the map was out of date
 }
 
 // A suspect is a group that has had a write, and so may have lost it.
@@ -72,6 +75,10 @@ func (g *group) suspects() (all []suspect, hashSlot int) {
 	}
 	return all, hashSlot
 }
+
+// hasUnjudgedMoves reports whether hash slots have come or gone since all the group's writes were last judged. The client
+// cannot tell where those have been meanwhile, so any group may have lost them, even one that it has never known. g.mu must be held.
+func (g *group) hasUnjudgedMoves() bool { return g.audit.completeFor != *g.anchor.Load() }
 
 var errNotJudged = errors.New("it has been recovered, and may have lost the session")
 
@@ -159,11 +166,25 @@ func (c *Client) probeSilent() (probes []*probe) {
 	return probes
 }
 
-func (c *Client) probeAll(ctx context.Context, alias string, patience time.Duration, doubt error) error {
-	for _, p := range c.probeSilent() {
-		if doubt == nil && len(c.losses.unreported()) == 0 {
-			doubt = p.await(ctx, alias, patience)
+// awaitProbes begins again with a new map if it has had to wait for a probe that a move has overtaken.
+func (c *Client) awaitProbes(ctx context.Context, alias string, probeFor time.Duration) (doubt error) {
+	began, wait := clock(), backoff(0)
+	for probes := c.probeSilent(); len(probes) > 0 && doubt == nil && len(c.losses.unreported()) == 0; {
+		p := probes[0]
+		probes, doubt = probes[1:], p.await(ctx, alias, probeFor)
+		if doubt != nil && p.stale.Load() && clock()-began < patience {
+			doubt = c.reloadAfter(ctx, anchor{key: *p.group.anchor.Load()}, &wait)
+			probes = c.probeSilent()
 		}
+	}
+	return doubt
+}
+
+func (c *Client) probeAll(ctx context.Context, alias string, patience time.Duration, doubt error) error {
+	if doubt == nil {
+		doubt = c.awaitProbes(ctx, alias, patience)
+	} else {
+		c.probeSilent() // for a later call
 	}
 	for _, loss := range c.losses.unreported() {
 		if isStep(ctx) || c.losses.claim(loss) {
@@ -189,6 +210,9 @@ func (g *group) probeIfSilent(now time.Duration) *probe {
 	}
 	anchor := g.anchor.Load()
 	if suspects, hashSlot := g.suspects(); suspects != nil {
+		if g.hasUnjudgedMoves() {
+			suspects = append(suspects, suspect{keyspace.AnyGroup, suspects[0].position})
+		}
 		p := &probe{group: g, suspects: suspects, began: now, done: make(chan struct{})}
 		h.probe.Store(p)
 		// Any call would do. This one needs no round, and no right to any key.
@@ -200,6 +224,7 @@ func (g *group) probeIfSilent(now time.Duration) *probe {
 				h.probedFor.Store(anchor)
 			} else if errors.Is(p.err, errStale) {
 				p.err = g.givenUp(c.ctx, ErrUnavailable, errNotJudged)
+				p.stale.Store(true)
 			}
 			h.probe.Store(nil)
 			close(p.done)

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"unique"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 func TestAReplyThatWasOvertakenDisplacesNoLaterWrite(t *testing.T) {
@@ -94,18 +92,4 @@ func TestAWriteThatHasMovedMayHaveBeenLostInEitherGroup(t *testing.T) {
 	if got, hashSlot := g.suspects(); !slices.Equal(got, want) || hashSlot != 7 {
 		t.Errorf("it suspects %v, and asks about hash slot %d", got, hashSlot)
 	}
-}
-
-// Group 2 confirmed the write. Its hash slot then moved to group 1, which lost it, and on to group 0.
-func TestOpenBugAWriteThatHasMovedTwiceIsNotSoughtInTheGroupBetween(t *testing.T) {
-	c := newClient(Options{})
-	defer c.cancel()
-	g := newGroup(c, 0, []string{"127.0.0.1:1"}) // which is never dialled
-	g.audit.hashSlots = []int{7}
-	c.writes.note(7, &written{position: "2:moved"})
-	got, _ := g.suspects()
-	if !slices.Contains(got, suspect{2, "2:moved"}) {
-		t.Fatalf("it suspects only %v", got)
-	}
-	openbug.Shows(t, !slices.Contains(got, suspect{1, "2:moved"}), "a write that takes an alias asks only about the recoveries of %v", got)
 }

@@ -26,8 +26,28 @@
 
 **Cost.** Two more reads for each group that hash slots have come from, until the probe has ended. A probe now looks at all its group's hash slots.
 
-**What is left,** by reading. If a hash slot moves twice while its client is idle, and only the group in between loses the write, that group is not asked about. The loss is then reported by the probe, a moment after the write.
-
 **Tests.** `TestAWriteThatHasMovedMayHaveBeenLostInEitherGroup`, and `TestAWriteReportsTheLossOfASessionWhoseHashSlotHasSinceMoved`, which without the fix fails when the write wins its race with the probe.
 
 **A false lead.** In the same scenario Go clients got `ErrLost` though their session had survived. That was 48 of the 208 whose write had also reserved an alias and a lookup, or fenced an owner, and none of the 132 others. Those are writes to other groups, so the error is right for a loss there.
+
+## Two moves
+
+**Found by** a developer (a model), by reading, and later shown on real processes.
+
+**How it showed.** A hash slot moved to a group that lost it, and then on to a third group, or back. With that last group down, its idle client gave the lost session's alias to another key, and reported nothing.
+
+**Cause.** The client asked about the group that gave the position, and the present one. It cannot know which others have had the hash slot.
+
+**Fix.** While a group's anchor is not the one under which its writes were last judged, the client also asks whether any group at all has been recovered. If so, it waits for the probe.
+That makes more calls wait for a probe during a resize. So one that a move has overtaken is now made again with a new map, where it gave `ErrUnavailable`.
+
+| option | why not |
+|---|---|
+| Ask about each group of the map | It takes a read for each group, and misses one that was added and retired meanwhile |
+| Have the voter widen the question if the two groups differ | It misses a hash slot that has come back |
+| Wait for the probe after every move | A fleet that has never lost a write would fail these writes while an unrelated group is down |
+
+**Cost.** One more read until the probe has ended. In a fleet that has ever had a lossy recovery, a client's first write or failed look-up of an alias after a move waits for the groups that took part, if it has written to them.
+A voter of release 7 answers that question with 0, so the fix works once the alias's group is upgraded.
+
+**Test.** `TestAWriteReportsALossInAGroupThatItsHashSlotOnlyPassedThrough`.

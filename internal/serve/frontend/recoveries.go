@@ -67,6 +67,10 @@ func (s *Service) mayHaveComeWithLoss(hashSlot, group int, since history.Positio
 	return tenure.Before.MayHideLoss(keyspace.Span{Group: group, Era: since.Era, Founding: since.Founding})
 }
 
+func (s *Service) knowsOfAnyRecovery() bool {
+	return s.cfg.Backend.Sessions().KnowsOfAnyRecovery() || s.cfg.UnaccountedEra != nil && s.cfg.UnaccountedEra() > 0
+}
+
 // tellRecovered answers ALIAS.RECOVERED: whether this group has heard that a group may have lost writes since a position.
 // What has been applied is enough, since the client asks after a read of its own.
 func (c *Conn) tellRecovered(call *resp.Call) {
@@ -84,7 +88,8 @@ func (c *Conn) tellRecovered(call *resp.Call) {
 		c.redirect(c.reply(), hashSlot)
 	case !s.cfg.Backend.Leads():
 		call.Fail("CLUSTERDOWN only a leader answers this")
-	case last.Era > 0 && (writtenIn != strconv.Itoa(group) || last.MayHaveLost(position.Era, position.Entry.Index)),
+	case group == keyspace.AnyGroup && s.knowsOfAnyRecovery(),
+		last.Era > 0 && (writtenIn != strconv.Itoa(group) || last.MayHaveLost(position.Era, position.Entry.Index)),
 		group == s.cfg.Group && s.cfg.UnaccountedEra != nil && s.cfg.UnaccountedEra() > position.Era,
 		group != s.cfg.Group && position.Entry.Index == 0 && s.mayHaveComeWithLoss(hashSlot, group, position):
 		c.reply().Integer(1)

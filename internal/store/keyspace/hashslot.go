@@ -10,6 +10,9 @@ import (
 // HashSlots is the size of Redis Cluster's key space.
 const HashSlots = 16384
 
+// AnyGroup stands for every group in ALIAS.RECOVERED. It is the greatest number of a group, so a voter of release 7 takes it too.
+const AnyGroup = HashSlots - 1
+
 // HashSlot returns a key's Redis Cluster hash slot. If the key has a
 // non-empty {hash tag}, only the tag counts.
 func HashSlot(key []byte) int {

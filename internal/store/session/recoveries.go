@@ -195,6 +195,9 @@ func (s *Store) Unrepaired() []Recovery {
 // LastRecovery says which writes of a group may have been lost, as far as this one knows. It is zero if none may.
 func (s *Store) LastRecovery(group int) Recovery { return s.recoveries.history[group] }
 
+// KnowsOfAnyRecovery reports whether [Store.LastRecovery] is set for some group.
+func (s *Store) KnowsOfAnyRecovery() bool { return len(s.recoveries.history) > 0 }
+
 // RecoveriesOp returns the op that tells a group of some valid recoveries.
 func RecoveriesOp(news []Recovery) *Op {
 	op := &Op{Kind: NoteRecoveries}
