@@ -51,3 +51,15 @@ A different fence that waits behind the first has ended nowhere either. To start
 Listings, and consumers' reads behind a subscription, name no hash slot, and wait as before.
 
 **Tests.** `proxy.TestACommandPassesAHungUpTakeOverThatCannotTouchItsKeys` and the others in its file, `proxy.TestAHungUpFenceHoldsUpOnlyTheHashSlotsWhereItHasNotEnded`, and `proxy.TestAConsumerDoesNotWaitForATakeOverWhoseProgramHasHungUp`.
+
+## A last look
+
+Each remaining trigger was read again for a rule that is plainly safe, and none was built.
+
+| to let a command pass | why that is not plainly safe |
+|---|---|
+| if the fence's `TTL` is short | The old owner can gain the key again once the fence has expired, while the handovers go on |
+| if it names a session that the old owner still has | It would see, or be judged by, an owner that the earlier fence replaces |
+| if it reserves or looks up an alias | It also reaches the alias's holder, which can change between a look and the command |
+| behind a second fence or a take-over | Their owners are not shut out yet, and can gain its keys |
+| behind a subscription | Its event would come before that subscription, whose consumer would miss it |

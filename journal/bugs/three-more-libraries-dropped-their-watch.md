@@ -23,7 +23,7 @@ So a nameless connection in RESP2 gets `CLUSTERDOWN` in place of `MOVED` for as 
 
 **Cost.** Programs that watch with redis-py 6 or later, even with its client of one server, or with Lettuce, must use `IFVERSION`. A nameless client must send `UNWATCH`, or connect again, before it is redirected.
 
-**What remains.** phpredis can also reload its whole map after another group's redirect. If two groups fail over during one watch, and the program asks the other first, its transaction still goes to a new connection.
+**What remains.** phpredis can also reload its whole map after another group's redirect. If the program asks that group while it watches, its transaction still goes to a new connection.
 Only refusing every nameless `WATCH` would stop that, which [was tried and undone](ioredis-drops-its-watch.md).
 
 **Nothing tells it from a sound client.** A stand-in server recorded three programs that watch and read a key: `RedisCluster` of phpredis 5.3.7, its client of one server, and redis-py 4.3.4.
@@ -47,3 +47,30 @@ The fleet takes part in the bad run at three points, and at each a sound run loo
 
 So the fix is to refuse `WATCH` to a nameless client in RESP2 if the fleet has more than one group. It was not made, because it is not clear that users gain.
 Every phpredis program that keeps to one hash slot would lose `WATCH`, as would `redis-cli` and programs that write the protocol themselves, and some would find out only when their fleet grows. Those that gain have ignored the manual, and met two failovers within one watch.
+
+## No fix spares the programs that follow the manual
+
+**One failover is enough.** It was thought to take two. With phpredis 5.3.7 and two real groups, the update was lost when only the other group's leader had been deposed. It was kept, with one failover or two, if the program kept to the watched hash slot.
+
+**Claim.** Any rule that saves this update also fails, without end, some program that follows the manual. The fleet may pool all that its voters know.
+
+Take two runs on one machine. The key `k` is in group A, and `j` in group B, whose leader changes.
+
+| connection | bytes | in the bad run, sent by | in the good run, sent by |
+|---|---|---|---|
+| two | `CLUSTER SLOTS` | P, and an idle client | P and Q |
+| X | `WATCH k`, `GET k` | P | P |
+| Y | `GET j`, which gets `MOVED` | P | Q |
+| another | `CLUSTER SLOTS` | P | Q |
+| X | closes | P, which has reloaded its map | P, which has nothing to write, and ends |
+| Z | `MULTI`, `SET k`, `EXEC` | P | Q, which never watched |
+
+Another client writes `k` before Z. All are phpredis, and in the good run both follow the manual. The fleet gets the same bytes at the same times, so it answers both runs alike. If it serves every row, the update is lost. So it must refuse one, and refuse it again whenever it is repeated, since the program of the bad run can repeat it too.
+
+1. **X, or the first map.** Nothing yet tells these from any other phpredis. So none could watch.
+2. **Y's redirect, or the second map,** for as long as X watches. P may keep its watch for any time, and a busy machine always has one. Meanwhile Q could not follow a failover, or no phpredis could start there. Y is also just what `redis-cli -c` sends.
+3. **Z.** P may send it at any later time, and other programs may send the same bytes before it. Each of those is P's in some run that looks the same. So after one program has ended while it watched, and `k` has changed, no such client could run an unwatched transaction on that hash slot again.
+
+**Other replies were considered,** which would keep phpredis from reloading its map. It reloads because the new leader is listed as a replica, but without the replicas phpredis 5 crashes at a redirect. `ASK` would leave it with the old leader for ever. Neither was built.
+
+**What the proof allows** is a narrower window: A could fail the next unwatched transaction from that machine, once. Under load another worker would take that refusal, and the update would still be lost. So sound programs would get a null that they do not expect, and the bug would stay.
