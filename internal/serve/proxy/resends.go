@@ -3,6 +3,7 @@ package proxy
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,8 @@ import (
 // A library that gets no reply in time hangs up, and sends the write again on another connection. So it does if the proxy closes
 // the connection. Nothing tells that from a second, honest write, so it can be neither dropped nor given the first one's reply.
 // But it can be refused, which is true of both. So for each write that a program has given up on, and that would count twice,
-// the next that is just like it gets an error. See journal/bugs/a-librarys-resend-counted-twice.md.
+// the next that is just like it gets an error. If the proxy cannot remember them all, every such write does.
+// See journal/bugs/a-librarys-resend-counted-twice.md.
 
 const (
 	// shortestPatience is how long a program must stay after its last input to count as waiting for a reply.
@@ -26,7 +28,7 @@ const (
 	mostGivenUp = 1 << 16
 )
 
-var mayBeResent = failure("ERR RESENT this write was refused, because an earlier one just like it lost its connection before its reply, " +
+var mayBeResent = failure("ERR RESENT this write was refused, because it may repeat an earlier one that lost its connection before its reply, " +
 	"and may be applied: read the key before you repeat it")
 
 // idempotent are the writes that say what a key is to become, so that a repeat leaves it as the first did.
@@ -96,62 +98,102 @@ func (p *printer) take(cmd *command, words [][]byte) (print fingerprint) {
 
 // givenUp are the writes whose resends have yet to come.
 type givenUp struct {
-	mu    sync.Mutex
+	mu sync.Mutex
+	// count is that of the writes in by, under any fingerprint.
 	count atomic.Int64
-	by    map[fingerprint][]*conn
+	by    map[fingerprint][]*lapse // from the oldest
 }
+
+// anyWrite stands for the writes of a lapse that there was no room to read or to remember. No refusal uses it up.
+const anyWrite fingerprint = 2 // those of real writes are odd
+
+// A lapse is a program's giving up on one pipeline. A resend of that begins to arrive before the deadline.
+type lapse struct{ deadline time.Time }
 
 // noteGivenUp is part of the survey, so it comes before any resend is handled.
 // A library resends a whole pipeline, so while any of that is unanswered, all its writes count.
 func (c *conn) noteGivenUp(unstarted []fingerprint) {
-	g := &c.server.givenUp
+	d := &c.departure
 	prints, answered := c.jobs.pipelinePrints()
-	if d := &c.departure; d.wasBusy.Load() || !c.jobs.isEmpty() || d.survey.unstarted.bits != nil {
+	if d.wasBusy.Load() || !c.jobs.isEmpty() || d.survey.unstarted.bits != nil || d.survey.unstarted.unseen {
 		prints = append(prints, answered...)
 	}
-	if !c.broken() { // or they will never start
+	switch {
+	case c.broken(): // the others will never start
+	case c.stopped.Load():
+		return
+	case d.survey.unstarted.unseen: // nor can it tell how long the program has waited
+		prints = append(prints, anyWrite)
+	case c.in.silentFor() < shortestPatience:
+		return
+	default:
 		prints = append(prints, unstarted...)
 	}
-	if len(prints) == 0 || !c.broken() && (c.stopped.Load() || c.in.silentFor() < shortestPatience) {
-		return
+	if len(prints) > 0 {
+		// The end of a resend that began in time may wait for the first pipeline, and so be handled much later.
+		c.server.givenUp.add(prints, resendTime+c.server.cfg.Timeout)
 	}
+}
+
+func (g *givenUp) add(prints []fingerprint, keepFor time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	prints = prints[:min(len(prints), mostGivenUp-int(g.count.Load()))]
+	l := &lapse{time.Now().Add(resendTime)}
+	if len(prints) >= mostGivenUp-int(g.count.Load()) {
+		prints = []fingerprint{anyWrite}
+	}
 	for _, print := range prints {
-		g.by[print] = append(g.by[print], c)
+		g.by[print] = append(g.by[print], l)
 	}
 	g.count.Add(int64(len(prints)))
-	time.AfterFunc(resendTime, func() {
+	time.AfterFunc(keepFor, func() {
 		for _, print := range prints {
-			g.take(print, func(of *conn) bool { return of == c })
+			g.mu.Lock()
+			g.remove(print, slices.Index(g.by[print], l))
+			g.mu.Unlock()
 		}
 	})
 }
 
-// take forgets the oldest such write of some connections, and reports whether there was one.
-func (g *givenUp) take(print fingerprint, of func(*conn) bool) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	at := slices.IndexFunc(g.by[print], of)
+// remove needs g.mu. It does nothing if at is negative.
+func (g *givenUp) remove(print fingerprint, at int) {
 	if at < 0 {
-		return false
+		return
 	}
 	g.count.Add(-1)
 	g.by[print] = slices.Delete(g.by[print], at, at+1)
 	if len(g.by[print]) == 0 {
 		delete(g.by, print)
 	}
-	return true
 }
 
-func (g *givenUp) has(print fingerprint) bool {
+// find needs g.mu. It returns the place of the oldest such write that a pipeline may be resending, or -1.
+func (g *givenUp) find(print fingerprint, began time.Time) int {
+	all := g.by[print]
+	at := sort.Search(len(all), func(i int) bool { return began.Before(all[i].deadline) })
+	if at == len(all) {
+		return -1
+	}
+	return at
+}
+
+// has reports whether a write may be a resend, given when its pipeline began.
+func (g *givenUp) has(print fingerprint, began time.Time) bool {
 	if print == 0 || g.count.Load() == 0 {
 		return false
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.by[print]) > 0
+	return g.find(print, began) >= 0 || g.find(anyWrite, began) >= 0
+}
+
+// take is has, and forgets the write that it has found.
+func (g *givenUp) take(print fingerprint, began time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	at := g.find(print, began)
+	g.remove(print, at)
+	return at >= 0 || g.find(anyWrite, began) >= 0
 }
 
 // refuseIfResent answers a write that may be a resend, and reports whether it has. A program that
@@ -164,7 +206,7 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 	if surveys := c.precedenceIn(nil); s.departures.holdUp(surveys) {
 		c.holdUpReader(func() { _ = c.awaitDeparted(c.whole, surveys, true) })
 	}
-	if !s.givenUp.has(print) {
+	if !s.givenUp.has(print, c.pipeline.began) {
 		return false
 	}
 	if !c.hasStayed {
@@ -176,7 +218,7 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 		})
 		c.hasStayed = true
 	}
-	refused = !c.hasDeparted() && s.givenUp.take(print, func(*conn) bool { return true })
+	refused = !c.hasDeparted() && s.givenUp.take(print, c.pipeline.began)
 	if refused {
 		s.metrics.resent.Inc()
 		s.warn("refused a write that a library may have sent again: set the program's timeout above --timeout", "client", c.socket.RemoteAddr())

@@ -175,3 +175,56 @@ func TestAPipelineThatWasAnsweredInFullMakesNoResend(t *testing.T) {
 		s.answer("once INCR n", ":2")
 	})
 }
+
+func TestAResendThatBeganInTimeIsRefusedHoweverLateItsEndIsHandled(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		pipeline := append(slices.Repeat([]string{"SET k v"}, window+1), "INCR n")
+		s.giveUpOn(pipeline...)
+		p := s.connect()
+		p.send(pipeline...)
+		time.Sleep(2 * resendTime)
+		for range window + 1 {
+			s.answer("once SET k v", "+OK")
+		}
+		s.answer("once INCR n", ":1")
+		for range window + 1 {
+			s.answer("once SET k v", "+OK")
+		}
+		time.Sleep(shortestPatience)
+		s.expectCalls()
+		p.expect(append(slices.Repeat([]string{"+OK"}, window+1), "-ERR RESENT...")...)
+	})
+}
+
+func TestEveryWriteThatCountsTwiceIsRefusedForAWhileAfterTooManyWereGivenUp(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		s.giveUpOn(append(slices.Repeat([]string{"INCR n"}, mostGivenUp), "INCR last")...)
+		p := s.connect()
+		for range 2 {
+			p.send("INCR last")
+			time.Sleep(readAheadAfter)
+			p.expect("-ERR RESENT...")
+		}
+		p.send("SET k v")
+		s.answer("once SET k v", "+OK")
+		time.Sleep(resendTime)
+		p.send("INCR other")
+		s.answer("once INCR other", ":1")
+	})
+}
+
+// The hang-up is that which the kernel would report, behind input that the proxy has no room to read.
+func TestAResendOfAPipelineThatThereWasNoRoomToReadIsRefused(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		s.server.buffered.Add(s.server.cfg.MaxBuffers / 2)
+		defer s.server.buffered.Add(-s.server.cfg.MaxBuffers / 2)
+		gone := s.connect()
+		go gone.send(append(slices.Repeat([]string{"SET k v"}, 4*maxInput/len("SET k v")), "INCR n")...)
+		time.Sleep(time.Second)
+		s.server.connections()[0].depart()
+		p := s.connect()
+		p.send("INCR n")
+		time.Sleep(readAheadAfter)
+		p.expect("-ERR RESENT...")
+	})
+}
