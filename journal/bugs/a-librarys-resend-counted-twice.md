@@ -36,7 +36,7 @@ These still count twice:
 1. a resend straight to a voter, or to another proxy;
 2. a write whose reply was on its way when its library gave up;
 3. a resend that comes after five seconds, or whose error an honest write just like it has taken;
-4. writes beyond the 65,536, or in a pipeline that there was no room to read ahead.
+4. writes beyond the 65,536, or in a pipeline that there was no room to read ahead. These have [since been fixed](#long-pipelines).
 
 Suppose a server that never applies one call twice. It has only the bytes that it receives, and their times.
 
@@ -60,3 +60,49 @@ It would also have every voter keep a fingerprint of each such write.
 
 - Case 1 is the one that plain use meets, at each death of a leader. The same proof was true of the proxy, where a refusal helped all the same. At a voter the fix is the narrower window above. It is sound, and works wherever a counter has one caller at a time. It needs fingerprints of the last entries' writes on every voter, and was not built.
 - Case 4 comes from a bound of ours. Beyond it, the proxy could remember hash slots in place of writes, and refuse every such write there for the five seconds. That would fail honest programs for one loader's sake, and was not built.
+
+## Long pipelines
+
+Case 4 is fixed, with three more that a developer (a model) found by reading, and showed with tests.
+
+| how a write counted twice | now |
+|---|---|
+| It was beyond the 65,536, or there was no room to read it | For the five seconds, every write that counts twice is refused. Hash slots would spare little, since such a pipeline has most of them |
+| The resend came in time, but its end waited for the first pipeline for over five seconds | The time is that at which the resent pipeline began to arrive. Writes are remembered for `--timeout` longer |
+| The library gave up on the resend too, before the proxy had reached the write | A program that waited 100 ms is refused even if it has gone, if its pipeline began after the first had been given up |
+| The write was refused, the rest of its pipeline waited, and the library sent it all a third time | A refused write still counts as part of its pipeline |
+
+On real processes, three voters were frozen, and a program gave up on a pipeline and sent it again. With 70,000 `INCR`s the counter ended at 70,000. With one `INCR` before 45 MB of `SET`s, or after 300 `SET`s in an outage of 8 s, it ended at 1.
+
+**Cost.** After such a loader has hung up, honest programs on that proxy lose `INCR` and its like for five seconds, or until the end of a pipeline that began by then. An honest twin of a write that was given up can be refused unseen, if its own program gives up too.
+
+## The window at voters was built, and not kept
+
+In [the patch](../patches/a-new-leader-refuses-resends.diff), a follower remembers the `INCR`s of its last entries. For five seconds after it begins to lead, it refuses one request for each.
+The bug's script killed the leader eight times, with 16 callers of each of four libraries. Each row is one run, on a crowded machine.
+
+| entries remembered | ioredis's counter, less its calls | failed calls: ioredis | go-redis | redis-py | rueidis |
+|--:|--:|--:|--:|--:|--:|
+| 0 | +64 | 0 | 91 | 145 | 848 |
+| 4 | -472 | 504 | 424 | 584 | 5,295 |
+| 20 | -1,562 | 1,642 | 1,970 | 1,748 | 6,544 |
+
+So it makes the script pass. A leader may have 16 rounds unanswered, so only the last row covers those. That fails some 25 of ioredis's calls for each that had counted twice.
+It is a narrower window and no fix, as the proof below shows. Nor is it small. The patch refuses whole requests, reads included, knows only two kinds of write, and decodes each entry twice. It would also fail calls after a planned change of leader, which loses no reply, and after an idle hour.
+To mend those is a change to the leader's queue and to the replies, which needs the simulator and a tester.
+
+## No fix exists for what is left
+
+**Claim.** Let a fleet, with any proxies, serve `INCR n` without an ID. If no call ever counts twice, then one death of a leader, or one closed connection, can leave it refusing `INCR n` for ever.
+The fleet may log and share all that it sees. The library resends when it has no reply, as its defaults say.
+
+*Some write is always in doubt.* A reply leaves only after its write is stored. A note that it has left can be stored only later, and the leader or the proxy can die in between.
+Let it die just before the reply in run R, and just after in run H. The survivors have the same state in both. In R the library sends `INCR n` again, to a voter or another proxy. In H its program makes a second call, at the same moment. That is case 1.
+In case 2 nobody dies: the reply arrives just after the library's timeout in R, and just before it in H, and the connection closes in both. No note could tell those apart.
+
+*So the next `INCR n` must be refused.* To apply it counts twice in R. To answer it with the first one's reply confirms a write that was never made in H.
+
+*The doubt never ends.* Suppose that the fleet first applies an `INCR n` again at time T, after refusing some number of them. In another run, those that it refused were all honest calls, and the first caller's process was paused, or cut off, until T. The one at T is its resend.
+The fleet has received the same bytes at the same times, so it applies that, and the call counts twice. That is case 3. A client's address does not help, since the callers may be threads of one program.
+
+So each rule that ever serves that counter again leaves all three cases open, and can only make them rarer. The one whole remedy is to refuse such writes unless they have an ID, which takes them from every stock library.

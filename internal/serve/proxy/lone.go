@@ -77,7 +77,7 @@ func (c *conn) beginAlone(cmd *command, words [][]byte) bool {
 	group, late := s.cfg.Fleet.GroupOf(l.hashSlot)
 	// The intake's timer was set when the input arrived, and must still be running.
 	usual := !late && time.Since(c.in.arrived) < readAheadAfter/2 && !s.departures.holdUp(c.precedenceIn([]int{l.hashSlot}))
-	usual = usual && !s.givenUp.has(cmd.fingerprint(l.words), c.pipeline.began)
+	usual = usual && !s.givenUp.has(cmd.fingerprint(l.words), c.onset())
 	taken := usual && len(l.words[1]) <= session.MaxKey && s.takeFreeRoomIn(&l.room, group, costOf(sizeOf(l.words), 1))
 	if !taken {
 		idleLones.Put(l)

@@ -1,7 +1,9 @@
 package proxy
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -108,7 +110,10 @@ type givenUp struct {
 const anyWrite fingerprint = 2 // those of real writes are odd
 
 // A lapse is a program's giving up on one pipeline. A resend of that begins to arrive before the deadline.
-type lapse struct{ deadline time.Time }
+type lapse struct {
+	ticket   uint64 // of its connection's departure
+	deadline time.Time
+}
 
 // noteGivenUp is part of the survey, so it comes before any resend is handled.
 // A library resends a whole pipeline, so while any of that is unanswered, all its writes count.
@@ -130,15 +135,16 @@ func (c *conn) noteGivenUp(unstarted []fingerprint) {
 		prints = append(prints, unstarted...)
 	}
 	if len(prints) > 0 {
+		ticket := cmp.Or(d.ticket.Load(), c.server.departures.last.Load()+1) // it may be about to get one
 		// The end of a resend that began in time may wait for the first pipeline, and so be handled much later.
-		c.server.givenUp.add(prints, resendTime+c.server.cfg.Timeout)
+		c.server.givenUp.add(prints, ticket, resendTime+c.server.cfg.Timeout)
 	}
 }
 
-func (g *givenUp) add(prints []fingerprint, keepFor time.Duration) {
+func (g *givenUp) add(prints []fingerprint, ticket uint64, keepFor time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l := &lapse{time.Now().Add(resendTime)}
+	l := &lapse{ticket, time.Now().Add(resendTime)}
 	if len(prints) >= mostGivenUp-int(g.count.Load()) {
 		prints = []fingerprint{anyWrite}
 	}
@@ -167,18 +173,33 @@ func (g *givenUp) remove(print fingerprint, at int) {
 	}
 }
 
+// An onset is when a pipeline began to arrive, and the last ticket of the departures that it can be resending.
+type onset struct {
+	at   time.Time
+	upTo uint64
+}
+
+// onset is stricter for a program that has gone, since that would not see a wrong refusal.
+func (c *conn) onset() onset {
+	o := c.pipeline.began
+	if own := c.departure.ticket.Load(); own != 0 {
+		return onset{o.at, min(o.upTo, own-1)}
+	}
+	return onset{o.at, math.MaxUint64}
+}
+
 // find needs g.mu. It returns the place of the oldest such write that a pipeline may be resending, or -1.
-func (g *givenUp) find(print fingerprint, began time.Time) int {
+func (g *givenUp) find(print fingerprint, began onset) int {
 	all := g.by[print]
-	at := sort.Search(len(all), func(i int) bool { return began.Before(all[i].deadline) })
-	if at == len(all) {
+	at := sort.Search(len(all), func(i int) bool { return began.at.Before(all[i].deadline) })
+	if at == len(all) || all[at].ticket > began.upTo {
 		return -1
 	}
 	return at
 }
 
 // has reports whether a write may be a resend, given when its pipeline began.
-func (g *givenUp) has(print fingerprint, began time.Time) bool {
+func (g *givenUp) has(print fingerprint, began onset) bool {
 	if print == 0 || g.count.Load() == 0 {
 		return false
 	}
@@ -188,7 +209,7 @@ func (g *givenUp) has(print fingerprint, began time.Time) bool {
 }
 
 // take is has, and forgets the write that it has found.
-func (g *givenUp) take(print fingerprint, began time.Time) bool {
+func (g *givenUp) take(print fingerprint, began onset) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	at := g.find(print, began)
@@ -198,6 +219,7 @@ func (g *givenUp) take(print fingerprint, began time.Time) bool {
 
 // refuseIfResent answers a write that may be a resend, and reports whether it has. A program that
 // hangs up at once is no library that resends, and would not see the error, so its write goes on.
+// One that has waited is refused even if it has given up again since, or each of its attempts would be applied.
 func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 	s := c.server
 	if print == 0 {
@@ -206,7 +228,7 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 	if surveys := c.precedenceIn(nil); s.departures.holdUp(surveys) {
 		c.holdUpReader(func() { _ = c.awaitDeparted(c.whole, surveys, true) })
 	}
-	if !s.givenUp.has(print, c.pipeline.began) {
+	if !s.givenUp.has(print, c.onset()) {
 		return false
 	}
 	if !c.hasStayed {
@@ -218,8 +240,10 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 		})
 		c.hasStayed = true
 	}
-	refused = !c.hasDeparted() && s.givenUp.take(print, c.pipeline.began)
+	waitsForReply := !c.hasDeparted() || c.in.silentFor() >= shortestPatience
+	refused = waitsForReply && s.givenUp.take(print, c.onset())
 	if refused {
+		c.jobs.noteRefused(print)
 		s.metrics.resent.Inc()
 		s.warn("refused a write that a library may have sent again: set the program's timeout above --timeout", "client", c.socket.RemoteAddr())
 		c.reply(mayBeResent)

@@ -3,6 +3,7 @@ package proxy
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -222,6 +223,54 @@ func TestAResendOfAPipelineThatThereWasNoRoomToReadIsRefused(t *testing.T) {
 		go gone.send(append(slices.Repeat([]string{"SET k v"}, 4*maxInput/len("SET k v")), "INCR n")...)
 		time.Sleep(time.Second)
 		s.server.connections()[0].depart()
+		p := s.connect()
+		p.send("INCR n")
+		time.Sleep(readAheadAfter)
+		p.expect("-ERR RESENT...")
+	})
+}
+
+func TestAResendIsRefusedThoughItsProgramHasGivenUpOnItToo(t *testing.T) {
+	for name, resends := range map[string]bool{"a resend": true, "one that began before the first was given up": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, Config{}, func(s *stage) {
+				pipeline := append(slices.Repeat([]string{"SET k v"}, window+1), "INCR n")
+				var applied atomic.Int32
+				outage := make(chan struct{})
+				s.automatic = func(call string) (string, error) {
+					<-outage
+					if call == "once INCR n" {
+						applied.Add(1)
+					}
+					return "+OK\r\n", nil
+				}
+				want := int32(1)
+				if resends {
+					for range 3 {
+						s.giveUpOn(pipeline...)
+					}
+				} else {
+					other := s.connect()
+					other.send(pipeline...)
+					s.giveUpOn(pipeline...)
+					other.hangUp()
+					want = 2
+				}
+				close(outage)
+				time.Sleep(time.Second)
+				if got := applied.Load(); got != want {
+					t.Errorf("it was applied %d times", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAWriteThatWasRefusedIsRefusedAgainIfItsPipelineIsResentAgain(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		for range 2 {
+			s.giveUpOn("INCR n", "SET k v")
+		}
 		p := s.connect()
 		p.send("INCR n")
 		time.Sleep(readAheadAfter)
