@@ -50,7 +50,7 @@ One fleet on one core, with 10,000 parked, and 100 writes a second for 12 s. The
 | after, with nothing parked | 1.8 and 1.8 s | 0.8 and 0.8 s |
 
 That core then drained 10,720 notices in 10 s, in order, with one repeat. The changes were not measured one by one.
-At 160 writes a second on one core, under a load of 430, the new build still lost 1,767 of 4,800, against 2,438 before and 2,916 for `edbca18c`. That run had no control. The voters took four times the gateway's CPU in it.
+At 160 writes a second on one core, under a load of 430, the new build still lost 1,767 of 4,800, against 2,438 before and 2,916 for `edbca18c`. That run had no control. [Later ones did](writes-outran-the-feed-of-notices.md), and led to another fix. The voters took four times the gateway's CPU in it.
 The script passes on three cores, with a longest lag of 0.3 s, but so did the older builds at that load.
 Beside a gateway of `edbca18c`, at 200 writes a second, a callback that failed for 15 s got all 8,000 notices in order.
 

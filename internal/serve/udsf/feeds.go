@@ -46,6 +46,7 @@ func (f feed) follow(ctx context.Context) {
 	consumer := client.EventConsumer[[]byte]{
 		Name: f.name, Concurrent: true,
 		HandlePage: func(ctx context.Context, events []event) error {
+			began := time.Now()
 			ctx, err := f.untilLoss(ctx)
 			if err != nil {
 				return err
@@ -54,7 +55,12 @@ func (f feed) follow(ctx context.Context) {
 			if err != nil {
 				return err
 			}
-			return f.outbox.Send(ctx, notices)
+			found := time.Now()
+			err = f.outbox.Send(ctx, notices)
+			if err == nil && f.name != f.dueFeed().name {
+				f.passed(events, began, found.Sub(began), time.Since(found))
+			}
+			return err
 		},
 		Missed: func(ctx context.Context, group int, count int64) error {
 			if f.name != f.dueFeed().name {

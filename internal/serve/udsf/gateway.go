@@ -172,13 +172,16 @@ func (g *Gateway) perform(q *request, op operation) error {
 	q.ctx, err = q.untilLoss(withPriority(ctx, q.priority))
 	if err != nil {
 		return err
+	} else if err := q.awaitFeed(); err != nil {
+		return err
 	}
 	return op.perform(q)
 }
 
+const lowestEmergency = 7
+
 // withPriority maps the standard's 32 priorities to the voters' three. The default leaves the choice to them.
 func withPriority(ctx context.Context, priority int) context.Context {
-	const lowestEmergency = 7
 	switch {
 	case priority <= lowestEmergency:
 		return client.WithPriority(ctx, client.PriorityEmergency)

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
@@ -43,6 +44,8 @@ type storage struct {
 	changed chan struct{}
 	// ending has subscriptions whose expiry has passed. See ending.go.
 	ending chan []*item
+	// paces has a *pace.Pace for each group.
+	paces sync.Map
 
 	// See settings.go.
 	knowsLookups bool // they are no mere default

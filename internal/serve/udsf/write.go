@@ -46,6 +46,9 @@ func (q *request) write(k kind, c change, attempt int, conditions ...client.Opti
 		return o, tooLarge
 	} else {
 		o.after.Version, o.created, err = q.sessions.Put(q.ctx, o.after.Key, value, options...)
+		if err == nil && k.path == records.path {
+			q.paceOf(o.after.Key).Wrote(c.Modified, len(value))
+		}
 	}
 	if taken, ok := errors.AsType[*client.AliasError](err); ok {
 		return o, cmp.Or(q.reclaim(k, taken), errNextAttempt)
