@@ -2,28 +2,22 @@
 <!-- topic: finding what is wrong -->
 
 We listed every failure that release 7's manual and journal admitted, and compared that with the present tree. Most are fixed, or are in [the known issues](../docs/known-issues.md), [the limits](../docs/limits.md) or [SECURITY.md](../SECURITY.md).
-These are the rest, in whole or in part. This comes from reading the changelog, the manual and the journal: no failure was run again. None has a test that is expected to fail.
+These are the rest. That first pass came from reading, and no failure was run again.
+
+A second pass [fixed one](bugs/writes-outran-the-feed-of-notices.md) in part, and found that a grow into a group whose record had missed a shrink [was fixed already](bugs/an-unfinished-shrink-holds-up-a-grow.md).
+It gave some twenty others an entry in the known issues, and a test that is expected to fail. It built no fix for those: most need a new rule or command, and nine [may be limits](proofs-that-await-a-reader.md).
+Several of those tests show only the cause, and most run only in the simulator. What follows has no such test.
 
 | what is left | what it needs |
 |---|---|
 | **Losses and wrong answers** | |
 | A late founding, or a group that has lost all its records while its parcel travels, [may give a hash slot two owners](ownership.md) | A model or a scenario. It comes only from reading |
-| On one overloaded core, a dead Nudsf callback [cost a sound one over a third of its notices](bugs/a-failing-callback-slowed-a-sound-one.md) | A run with a control. The changelog calls it fixed |
-| Three live fast clocks, or a leader's fast monotonic clock, end sessions early. [Outages make expiry late](../docs/evidence/promises.md) | An entry in the limits. |
-| [A false word](../docs/concepts/safety.md) to `recover --not-restored` or `migrate` loses writes. So does losing a zone that was allowed three voters, which `status` does not judge while a pod is down | Entries in the limits, and that verdict |
-| `muster up` in a copy of the folder from before the forming [starts an empty fleet](bugs/form-over-a-formed-fleet.md), if all else is lost | A sentence in the limit on `form` |
-| A salvage [revives what was deleted or unbarred](../docs/operate/salvage.md), and a lossy `recover` can lose a fence. A backup has each group at its own instant. Stock clients are told of no loss | Entries in the limits |
-| Events are dropped beyond their buffers, with `missed` set. `ONLY` misses a plain tag. The proxy's `DEL` over several hash slots is not atomic, and a redirect stops only its own hash slot's commands | Nothing: the reference defines them so |
+| `status` does not judge a zone that has three voters while a pod is down | That verdict |
+| Events are dropped beyond their buffers, with `missed` set. `ONLY` misses a plain tag. The proxy's `DEL` over several hash slots is not atomic, and a redirect stops only its own hash slot's commands | Nothing: the reference defines them so. They have no proof, and are not counted as bugs |
 | **Outages** | |
-| An emptied group [latches between a shrink's two closes](bugs/a-group-that-restarts-between-a-shrinks-closes-latches.md). Growing into one whose record missed a shrink takes `recover` | Known issues with tests, or fixes |
-| A group that is down when a record is lost needs `recover`. A move cannot be cancelled. A lost `authority.pem` ends the fleet when its certificates expire. A group that is down can hold up all Nudsf notices | Proofs for the limits, or known issues |
-| Two operators who begin a new authority with `--offline` [split the fleet's files](bundle.md) | A command that joins them |
-| A slot that an heir holds [has no further heir](heirs.md), and a mount point cannot be moved aside | A known issue with a test |
-| With their defaults, stock libraries [stay with a frozen leader](../docs/start/redis-libraries.md) | A line among the faults of other programs |
-| A pipeline of over 100 MiB whose replies are not read is cut | An entry in the limits |
-| On starved cores, the outside check [saw clients shut out, and calls outlast their contexts](runs/threads-and-diffs.md) | A run that shows whether starvation was the cause |
-| Failovers of a large or often frozen leader [miss their aims](../docs/evidence/benchmarks.md). With hundreds of groups, listings can wait for a whole resize, and a route can need IP fragments | Lines in the known issues, and a run of the last |
-| Users' certificates never expire, and voters [log no failed handshake](audit-lines.md) | Lines in SECURITY.md |
+| On starved cores, the outside check [saw clients shut out, and calls outlast their contexts](runs/threads-and-diffs.md). The known issues have it among the unexplained stalls | A run that shows whether starvation was the cause |
+| Failovers of a large or often frozen leader [miss their aims](../docs/evidence/benchmarks.md). The known issues have it among the measurements | A fix. A test would have to time it |
+| A route that needs IP fragments has a test of its size | A run on a network that drops them |
 | **Gaps in the evidence** | |
 | Never run: heirs with 40 groups, a restart with 4.5 million labels, 100 power cuts of two zones, and the outside check on slow links | Those runs |
 | The last whole outside check was before release 6. Release 7 had a quarter of its seeds, its mutants ran on an early build, and the race detector hardly ran on real fleets. `widen.pml` is unchecked with four terms | Each, on the final build |

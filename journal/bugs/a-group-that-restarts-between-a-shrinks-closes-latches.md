@@ -10,4 +10,4 @@
 
 **It needs no remedy.** The known issues asked for a `recover`, and then the same `resize`. But a shrink asks nothing of a group that it has emptied, so it closes the other record and ends, latch or no latch.
 
-**Tests.** `TestAShrinkEndsThoughItsGroupLatchesBetweenTheTwoCloses`, and on real processes `TestAShrinkEndsThoughItsEmptiedGroupHasLatched`.
+**Tests.** `TestOpenBugAGroupLatchesBetweenAShrinksTwoCloses`, which also requires that the shrink ends, and on real processes `TestAShrinkEndsThoughItsEmptiedGroupHasLatched`.

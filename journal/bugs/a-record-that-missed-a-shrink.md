@@ -9,6 +9,6 @@ The census then said that the group was in use, and that its old hash slots had 
 
 **Fix.** A record whose partner is lost or silent may be stale, so its claims yield to any later epoch. If its group is out of service and is left with nothing, that counts as retired.
 
-**What remains.** To grow into that group again still takes `muster recover`, which `status` names. A resize could found it unasked, but it would then do so too for a group that another operator had filled meanwhile, and whose witness was lost.
+To grow into that group again took `muster recover`, until [a later fix](an-unfinished-shrink-holds-up-a-grow.md).
 
 **Test.** `TestARecordThatMissedAShrinkDoesNotBringItsGroupBack`.

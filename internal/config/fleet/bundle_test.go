@@ -19,6 +19,7 @@ import (
 
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/users"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 )
 
@@ -780,4 +781,19 @@ func TestAMergeKeepsOneSidesAddressesAndTheOthersNewGroups(t *testing.T) {
 	if must(merged.Credentials(1, 0)); merged.Groups != 2 || merged.Addr(0, 1) != addr {
 		t.Errorf("%d groups are in service, of %v", merged.Groups, merged.Voters)
 	}
+}
+
+// With --offline the command takes no turn, and does just this in each folder.
+func TestOpenBugTwoOfflineRotationsOfTheAuthorityCannotBeJoined(t *testing.T) {
+	one := onHosts(t)
+	other := copyOf(t, one)
+	ok(t, one.BeginAuthority(t.Context()), other.BeginAuthority(t.Context()))
+	openbug.Shows(t, one.Bundle().Compare(other.Bundle()) == bundle.Foreign, "each folder takes the other's files for another fleet's")
+}
+
+func TestOpenBugALostAuthorityCannotBeReplaced(t *testing.T) {
+	c := onHosts(t)
+	ok(t, os.Remove(c.path(operatorDir, authorityFile)))
+	err := c.BeginAuthority(t.Context())
+	openbug.Shows(t, err != nil, "no new authority can be made: %v", err)
 }

@@ -12,6 +12,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/lab/require"
 )
 
 // connect returns the two ends of a new TLS connection.
@@ -72,4 +75,12 @@ func TestANewPasswordHasTheShapeOfAnOlderOne(t *testing.T) {
 	if secret := New(); !shape.MatchString(secret) || !IsKey(secret) || !shape.MatchString(rand.Text()) {
 		t.Errorf("a new password is %q", secret)
 	}
+}
+
+func TestOpenBugAUsersCertificateNeverExpires(t *testing.T) {
+	text, _, err := NewCertificate()
+	require.NoError(t, err)
+	pair, err := tls.X509KeyPair(text, text)
+	require.NoError(t, err)
+	openbug.Shows(t, pair.Leaf.NotAfter.Year() == 9999, "a user's certificate is good until %v", pair.Leaf.NotAfter)
 }

@@ -8,9 +8,9 @@ import (
 	"example.com/muster/internal/store/witness"
 )
 
-// The latch is left, since the group has no hash slots, and is about to be retired.
-func TestAShrinkEndsThoughItsGroupLatchesBetweenTheTwoCloses(t *testing.T) {
-	showsLimit(t, "five voters on their own disks take a closed record for a lost one", func(w *World) bool {
+// The shrink must end all the same.
+func TestOpenBugAGroupLatchesBetweenAShrinksTwoCloses(t *testing.T) {
+	showsOpenBug(t, "five voters on their own disks take a closed record for a lost one", func(w *World) bool {
 		f := NewFleet(w, 1, 2)
 		f.FormAll()
 		f.StartLoad(patience)

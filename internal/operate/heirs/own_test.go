@@ -3,6 +3,7 @@ package heirs
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,4 +110,22 @@ func TestOpenBugAHostThatMissesAShrinkAndAGrowResumesItsOldHeir(t *testing.T) {
 	k.Runs = func(fleet.Voter) bool { return false }
 	k.forgetRetired(regrown)
 	openbug.Shows(t, startsAtBoot(regrown), "the heir starts on the files of the retired group")
+}
+
+func TestOpenBugASlotThatItsHeirHoldsHasNoFurtherHeir(t *testing.T) {
+	hosts, err := fleet.ParseHosts(strings.Fields("h0 h1 h2 h3 h4 h5 h6 h7 h8 h9"))
+	require.NoError(t, err)
+	made, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 8, Hosts: hosts, AcceptsSharing: true, NamesHeirs: true})
+	require.NoError(t, err)
+	f, err := fleet.Load(made.Dir)
+	require.NoError(t, err)
+	var watching []string
+	for _, host := range hosts {
+		k := &Keeper{Host: host.Name}
+		k.Resume(f)
+		if k.vigils[fleet.Voter{}] != nil {
+			watching = append(watching, host.Name)
+		}
+	}
+	openbug.Shows(t, len(watching) == 1, "only %v would ever take the slot over, though five hosts have no voter of its group", watching)
 }

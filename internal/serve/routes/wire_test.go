@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/store/keyspace"
 )
 
 func sampleMessage(defaults []Route) message {
@@ -98,4 +101,15 @@ func TestARouteWithAMalformedAddressIsNotUsable(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A plan refuses more claims than fit, but two plans at once each see only their own.
+func TestOpenBugARouteWithManyClaimsNeedsIPFragments(t *testing.T) {
+	defaults, m := testDefaults(2, 7000), keyspace.Even(2)
+	for hashSlot := 0; hashSlot < 4*maxClaims/3-4; hashSlot += 2 { // twice what one plan may give
+		m = m.With(keyspace.Range{First: hashSlot, Last: hashSlot, Group: 1, Epoch: 1})
+	}
+	r := owning(defaults[1], 1, m)
+	size := len(newCodec(testKey, defaults).encode(message{routes: []groupRoute{{1, &r}}})[0])
+	openbug.Shows(t, size > 1500, "a route takes a datagram of %d bytes", size)
 }
