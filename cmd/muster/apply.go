@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/pmezard/go-difflib/difflib"
 
@@ -13,6 +14,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/sites"
 )
 
 type applyCmd struct {
@@ -93,10 +95,34 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 	if dropsOperator {
 		signAfresh(ctx, f)
 	}
-	if before != nil && before.ID() != f.Bundle().ID() {
+	if before == nil {
+		return nil
+	}
+	isRepeat := before.ID() == f.Bundle().ID()
+	if !isRepeat {
 		fmt.Printf("`%s` shows what waits for a restart.\n", admin.NewClient(f).Command("status", ""))
 	}
-	return nil
+	return awaitFarVoters(ctx, published, isRepeat)
+}
+
+// farPatience is how long `apply` waits for the groups to have all their writes in both zones.
+const farPatience = time.Minute
+
+// awaitFarVoters follows an edit that gives groups far voters, as the end of "async" does. A leader that lacks it still saves writes in one zone.
+func awaitFarVoters(ctx context.Context, before *fleet.Config, isRepeat bool) error {
+	f, err := fleet.Load(before.Dir)
+	if err != nil {
+		return err
+	}
+	formed, err := f.Formed()
+	for group := range f.Groups {
+		if formed[group] && f.FarSite(group) != nil && (isRepeat || before.FarSite(group) == nil) {
+			o := sites.Operator{Platform: &sites.Hosts{Config: f}, Patience: farPatience, Say: newMover(f, farPatience).Say}
+			_, err = o.AwaitChange(ctx, before, isRepeat)
+			return resume(err)
+		}
+	}
+	return err
 }
 
 func (c *applyCmd) show(d fleet.Difference) {

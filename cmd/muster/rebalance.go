@@ -145,7 +145,7 @@ func (c *relocateFlags) carryOut(ctx context.Context, r *upkeep.Relocator, from 
 	}
 	after, err := fleet.Load(from.Dir)
 	if err == nil && after.Crossing().Exists() { // no zone has all the writes until the voters act on that
-		_, err = (&sites.Operator{Platform: &sites.Hosts{Config: after}, Patience: r.Patience, Say: r.Say}).AwaitInForce(ctx)
+		_, err = (&sites.Operator{Platform: &sites.Hosts{Config: after}, Patience: r.Patience, Say: r.Say}).AwaitChange(ctx, from, len(moves) == 0)
 	}
 	if err == nil && from.SharesSeveralHosts() && !after.WitnessesShareHosts() {
 		fmt.Println("The witnesses have left the groups' hosts. Delete every earlier snapshot and image of those hosts: " +

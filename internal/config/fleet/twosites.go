@@ -267,14 +267,12 @@ func (c *Config) FarSite(group int) func(roster.Process) bool {
 }
 
 // FarIsWaived reports whether a group has no [Config.FarSite], though a later file may give it one.
-// In two zones the reason does not matter: lost places, "async", or a layout that is not yet crossed.
+// The reason does not matter: lost places, a layout in two zones that is not yet crossed, or "async" in any number of zones.
 func (c *Config) FarIsWaived(group int) bool {
 	if near := cmp.Or(c.crossedAt(group), c.crossedOnArrival(group)); near != "" {
 		return !c.hasFarPlace(group, near)
 	}
-	synced := *c
-	synced.SecondSite = "sync"
-	return !witness.Is(group) && synced.Crossing().Exists()
+	return !witness.Is(group) && (c.SecondSite == "async" || c.Crossing().Exists())
 }
 
 // NextFarSite is FarSite as it will be, while a move passes a crossed group's majority straight to another zone. It is otherwise nil.

@@ -123,7 +123,7 @@ func TestAnyFileOfTwoZonesThatAsksForNoFarVoterIsAWaiver(t *testing.T) {
 		for _, setting := range []string{"", "sync", "async"} {
 			c := placedOn(1, zonedHosts(10, zones), 10)
 			c.SecondSite = setting
-			if got, want := c.FarIsWaived(0), zones == 2 && setting == "async"; got != want || c.FarIsWaived(witness.Group(0)) {
+			if got, want := c.FarIsWaived(0), setting == "async"; got != want || c.FarIsWaived(witness.Group(0)) {
 				t.Errorf("[waiver] in %d zones with %q, the group's far voters are waived: %v, and the witness's: %v", zones, setting, got, c.FarIsWaived(witness.Group(0)))
 			}
 		}

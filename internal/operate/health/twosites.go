@@ -33,9 +33,9 @@ func (in *inspection) crossing(placement fleet.Placement) (problems []admin.Prob
 		if placement.Without(x.First, g.Number).TakesWrites {
 			add(g, admin.Problem{What: "it could lose saved writes with zone " + x.First, Advice: lostHostsAdvice}.
 				OrMany("groups could lose saved writes with zone "+x.First))
-		} else if leader := g.Leader(); leader != nil && leader.Serves() && (leader.Status.SecondSite != voter.Protected || slices.ContainsFunc(g.Slots, lacksFiles)) {
+		} else if leader := g.Leader(); leader != nil && leader.Serves() && (g.CheckProtected(want.Digest) != nil || slices.ContainsFunc(g.Slots, lacksFiles)) {
 			add(g, admin.Problem{
-				What: "zone " + x.Second + " is not yet known to have all its writes", Advice: "That passes once a voter there has caught up, and its voters have the fleet's latest files.",
+				What: "zone " + x.Second + " is not yet known to have all its writes", Advice: "That passes once a voter there has caught up, and its voters have the fleet's latest files. While any is of release 7, all five must answer.",
 			}.OrMany("groups are not yet known to have all their writes in zone "+x.Second))
 		}
 	}

@@ -83,8 +83,12 @@ func (l *Layout) CostOf(site string) Cost {
 		c.Stopped.add(g, loss.Stops())
 		c.Bare.add(g, !loss.Stops() && loss.Left == g.shape().Quorum())
 		c.Majorities.add(g, g.shape().Blocks(placement[g.Number].In(site)))
-		if row := placement[g.Number]; g.Pending != nil && row.Near != "" && !loss.TakesWrites && row.Shape().Commits(row.In(site)) {
-			loss.TakesWrites, c.Pending = true, g.Pending.Error()
+		doubt := g.Pending
+		if g.Condition == Serving {
+			doubt = cmp.Or(doubt, g.Unproved)
+		}
+		if row := placement[g.Number]; doubt != nil && row.Near != "" && !loss.TakesWrites && row.Shape().Commits(row.In(site)) {
+			loss.TakesWrites, c.Pending = true, doubt.Error()
 		}
 		c.Exposed.add(g, loss.TakesWrites)
 	}

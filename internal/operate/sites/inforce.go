@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -27,19 +28,33 @@ func checkInForce(c *fleet.Config, digest string, g *admin.Group) error {
 	return nil
 }
 
-// AwaitInForce returns the fleet once every group acts on what the platform has recorded.
-func (o *Operator) AwaitInForce(ctx context.Context) (*Layout, error) {
-	l, err := o.drive(ctx, nil, func(_ *Layout, g *Group) (Step, error) { return Step{}, g.Pending })
+// awaitInForce returns the fleet once every group acts on what the platform has recorded, and those that owe it are proved to be protected.
+func (o *Operator) awaitInForce(ctx context.Context, owesProof func(*Group) bool) (*Layout, error) {
+	l, err := o.drive(ctx, nil, func(_ *Layout, g *Group) (Step, error) {
+		if owesProof(g) {
+			return Step{}, cmp.Or(g.Pending, g.Unproved)
+		}
+		return Step{}, g.Pending
+	})
 	if err != nil {
 		return nil, fmt.Errorf("the change is recorded, but may not be in force: %w", err)
 	}
 	return l, nil
 }
 
-// inForce is AwaitInForce after a command's last step, unless that has failed.
+// AwaitChange is for a command that may have given groups far voters. It returns the fleet once the change is in force,
+// and each group that had none before is known to wait for them. A command that has changed nothing may be the repeat
+// of one that failed here, so it is then each group that serves.
+func (o *Operator) AwaitChange(ctx context.Context, before *fleet.Config, isRepeat bool) (*Layout, error) {
+	return o.awaitInForce(ctx, func(g *Group) bool {
+		return before.FarSite(g.Number) == nil || isRepeat && g.Condition == Serving
+	})
+}
+
+// inForce follows the last step of a command that gives no group far voters, unless that step has failed.
 func (o *Operator) inForce(ctx context.Context, err error) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	return o.AwaitInForce(ctx)
+	return o.awaitInForce(ctx, func(*Group) bool { return false })
 }

@@ -61,6 +61,8 @@ type Group struct {
 	Behind error
 	// Pending is an error if it does not yet act on the layout.
 	Pending error
+	// Unproved is an error if the layout gives it far voters, and this leader or a later one may not wait for them.
+	Unproved error
 }
 
 // A Condition is what a group is doing.

@@ -40,6 +40,9 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 		}
 		g.Condition, g.Behind = conditionOf(seen), seen.CheckUpToDate()
 		g.Pending = checkInForce(c.Config, recorded.Digest, seen)
+		if c.Config.FarSite(g.Number) != nil {
+			g.Unproved = seen.CheckProtected(recorded.Digest)
+		}
 		g.Era, g.LacksRecord = seen.Era, seen.LacksRecord()
 		g.Stuck = slices.ContainsFunc(seen.Running(), func(p admin.Process) bool { return slices.ContainsFunc(p.Status.Doubts, evidence.DoubtKind.Lasts) })
 		g.Slots = append(g.Slots, make([]Slot, max(len(seen.Slots)-len(g.Slots), 0))...) // it may have been widened meanwhile

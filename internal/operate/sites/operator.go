@@ -222,6 +222,7 @@ func (o *Operator) Return(ctx context.Context, site string) (*Layout, error) {
 		return nil, err
 	}
 	change := Change{Note: "site return " + site, Sites: l.Sites.With(site, fleet.InService)}
+	before, isRepeat := l.config.WithSites(l.Sites), l.Sites[site] == fleet.InService
 	var relieved []string
 	for _, g := range slices.Concat(l.Groups, l.unused) {
 		for _, slot := range l.Returning(g, site) {
@@ -236,7 +237,10 @@ func (o *Operator) Return(ctx context.Context, site string) (*Layout, error) {
 	if running := upkeep.AwaitStop(ctx, o.client, relieved); len(running) > 0 {
 		o.Report("superseded stand-ins still run at %s, and can do no harm", admin.FirstFew(running))
 	}
-	return o.inForce(ctx, ctx.Err())
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return o.AwaitChange(ctx, before, isRepeat)
 }
 
 // seatAll gives a site its slots back. A stand-in is recalled last, since its host no longer restarts it from then on.
