@@ -33,7 +33,7 @@ var twoSiteMutants = []mutant{
 		{"protocol/voter/waiver.go", "if len(n.cfg.IsFar) > 0 {", "if false {"},
 	}},
 	{"an async file needs no quorum's word", "TestALeaderThatMissedTheEndOfAsyncSavesNothingInTheEastAlone", []edit{
-		{"config/fleet/twosites.go", `c.SecondSite == "async" || c.Crossing()`, "c.Crossing()"},
+		{"config/fleet/twosites.go", "c.IsAsync() || c.Crossing()", "c.Crossing()"},
 	}},
 	{"a leader that is cut from the far site stays", "TestALeaderThatAloneIsCutFromTheWestYields", []edit{
 		{farFile, "if l.missesFarSite() && ", "if false && "},

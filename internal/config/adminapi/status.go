@@ -35,6 +35,8 @@ type Status struct {
 	Credentials fleet.CredentialSummary `json:"credentials"`
 	// Layout is the digest of the fleet.Layout in use. It tells whether the files of a resize have arrived.
 	Layout string `json:"layout,omitzero"`
+	// Async means that the layout says second_site = "async". The digest leaves that out, as release 7's does.
+	Async bool `json:"async,omitzero"`
 	// Bundle is the ID of the bundle in its folder, if there is one.
 	Bundle string `json:"bundle,omitzero"`
 	// RefusesLogins means that it has a leader, and yet cannot compare its bundle with a majority of its group.

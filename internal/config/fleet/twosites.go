@@ -178,9 +178,12 @@ func (c *Config) playsPart(x Crossing) bool {
 	return first || second
 }
 
+// IsAsync reports whether the operator has let one zone save writes alone.
+func (c *Config) IsAsync() bool { return c.SecondSite == "async" }
+
 // mayCross is false of pods that are not pinned, since any restart may move them.
 func (c *Config) mayCross() bool {
-	return c.SecondSite != "async" && c.HasWitnesses() && (len(c.PodZones) > 0 || len(c.Zones) > 1 && !c.IsScheduled())
+	return !c.IsAsync() && c.HasWitnesses() && (len(c.PodZones) > 0 || len(c.Zones) > 1 && !c.IsScheduled())
 }
 
 // majorityZone returns the zone with most of a group's homes, and their number, if that is a quorum.
@@ -272,7 +275,7 @@ func (c *Config) FarIsWaived(group int) bool {
 	if near := cmp.Or(c.crossedAt(group), c.crossedOnArrival(group)); near != "" {
 		return !c.hasFarPlace(group, near)
 	}
-	return !witness.Is(group) && (c.SecondSite == "async" || c.Crossing().Exists())
+	return !witness.Is(group) && (c.IsAsync() || c.Crossing().Exists())
 }
 
 // NextFarSite is FarSite as it will be, while a move passes a crossed group's majority straight to another zone. It is otherwise nil.

@@ -27,13 +27,13 @@ func (in *inspection) crossing(placement fleet.Placement) (problems []admin.Prob
 	if len(problems) > 0 {
 		return problems
 	}
-	want, _ := in.Config.Layout()
-	lacksFiles := func(p admin.Process) bool { return p.Runs() && p.HasOtherLayout(want.Digest) } // it may lead next
+	want := admin.WantedOf(in.Config)
+	lacksFiles := func(p admin.Process) bool { return p.Runs() && p.HasOtherLayout(want.Layout) } // it may lead next
 	for _, g := range in.Groups {
 		if placement.Without(x.First, g.Number).TakesWrites {
 			add(g, admin.Problem{What: "it could lose saved writes with zone " + x.First, Advice: lostHostsAdvice}.
 				OrMany("groups could lose saved writes with zone "+x.First))
-		} else if leader := g.Leader(); leader != nil && leader.Serves() && (g.CheckProtected(want.Digest) != nil || slices.ContainsFunc(g.Slots, lacksFiles)) {
+		} else if leader := g.Leader(); leader != nil && leader.Serves() && (g.CheckProtected(want) != nil || slices.ContainsFunc(g.Slots, lacksFiles)) {
 			add(g, admin.Problem{
 				What: "zone " + x.Second + " is not yet known to have all its writes", Advice: "That passes once a voter there has caught up, and its voters have the fleet's latest files. While any is of release 7, all five must answer.",
 			}.OrMany("groups are not yet known to have all their writes in zone "+x.Second))

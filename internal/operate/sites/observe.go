@@ -30,7 +30,7 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 		all = c.LookGently(ctx, numbers)
 	}
 	unused := outOfUse(ctx, c, all)
-	recorded, _ := cmp.Or(l.recorded, c.Config).Layout() // without routes.pub it matches no voter's, which is the safe side
+	recorded := admin.WantedOf(cmp.Or(l.recorded, c.Config))
 	for i, seen := range all {
 		g := l.Groups[i]
 		if slices.Contains(unused, g.Number) {
@@ -39,9 +39,9 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 			kept = append(kept, g)
 		}
 		g.Condition, g.Behind = conditionOf(seen), seen.CheckUpToDate()
-		g.Pending = checkInForce(c.Config, recorded.Digest, seen)
+		g.Pending = checkInForce(c.Config, recorded.Layout, seen)
 		if c.Config.FarSite(g.Number) != nil {
-			g.Unproved = seen.CheckProtected(recorded.Digest)
+			g.Unproved = seen.CheckProtected(recorded)
 		}
 		g.Era, g.LacksRecord = seen.Era, seen.LacksRecord()
 		g.Stuck = slices.ContainsFunc(seen.Running(), func(p admin.Process) bool { return slices.ContainsFunc(p.Status.Doubts, evidence.DoubtKind.Lasts) })

@@ -104,6 +104,7 @@ func (s *server) view(ctx context.Context) *view {
 		own.status.State, own.status.Reason = voter.Waiting, "it has long been stalled, most likely by its disk"
 	}
 	own.status.Credentials, own.status.Layout = credentials, s.layoutInUse()
+	own.status.Async = s.credentials.Layout().IsAsync()
 	own.status.AwaitingRestart = s.credentials.AwaitingRestart()
 	own.status.DNS = s.dnsTrouble()
 	own.status.RefusesLogins = s.usersDoubt.isStuck.Load() && s.usersDoubt.lasts()
