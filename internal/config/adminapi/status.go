@@ -56,6 +56,10 @@ type Status struct {
 	// Witness is set in a witness's voter, whose Group is above every data group's. WitnessLinks is set in one that has witnesses.
 	Witness      *WitnessStatus `json:"witness,omitempty"`
 	WitnessLinks []WitnessLink  `json:"witness_links,omitempty"`
+	// Unmounted and HeirsHere are from a witness's process in two zones. They are the slots of that witness for which its
+	// host lacks a disk that it should have, and those whose heirs its host has started, whether or not they run now.
+	Unmounted []int `json:"unmounted,omitempty"`
+	HeirsHere []int `json:"heirs_here,omitempty"`
 	// Supervised means that it can have its host restarted, and Outdated that another binary would then run.
 	Supervised bool `json:"supervised,omitzero"`
 	Outdated   bool `json:"outdated,omitzero"`

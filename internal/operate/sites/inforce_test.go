@@ -12,8 +12,10 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/admintest"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
 )
 
 // onlyRecords is a Platform that starts nothing and tells no voter. It shows only the one data group of a fake fleet.
@@ -91,6 +93,66 @@ func TestAZoneHasNotReturnedUntilEveryVoterActsOnThat(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each of these voters may yet lead on files that ask for no far voter.
+func TestAGroupIsNotProtectedWhileItsLeaderOrAQuorumMayLackTheFiles(t *testing.T) {
+	const release7 = session.EighthLevel - 1
+	for name, c := range map[string]struct {
+		lag  func(s *adminapi.Status) (answers bool)
+		want string
+	}{
+		"the leader is async":      {func(s *adminapi.Status) bool { s.SecondSite = ""; return true }, "in both zones"},
+		"only the west answers":    {func(s *adminapi.Status) bool { return s.Slot > 2 }, "in both zones"},
+		"three voters are async":   {func(s *adminapi.Status) bool { s.Async = s.Slot > 1; return true }, "g0-s2 may have older files"},
+		"three do not answer":      {func(s *adminapi.Status) bool { return s.Slot < 2 }, "g0-s2 may have older files"},
+		"release 7, and one down":  {func(s *adminapi.Status) bool { s.FeatureLevel = release7; return s.Slot != 2 }, "release 7"},
+		"release 7, and one stale": {func(s *adminapi.Status) bool { s.FeatureLevel, s.Bundle = release7, "old"; return true }, "release 7"},
+		"two are down":             {func(s *adminapi.Status) bool { return s.Slot != 1 && s.Slot != 2 }, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCrossedGroup(t, func(f *admintest.Fleet, o *Operator) {
+				async := *f.Config
+				async.SecondSite = "async"
+				synced, bundle := digestOf(f), admin.WantedOf(f.Config).Bundle
+				f.Edit = func(s *adminapi.Status) bool {
+					s.Layout, s.Bundle, s.SecondSite = synced, bundle, voter.Protected
+					for slot := range s.Roster.Slots() {
+						s.Roster.Seats[slot].Voter.Level = session.EighthLevel
+					}
+					return c.lag(s)
+				}
+				_, err := o.AwaitChange(f.T.Context(), &async, false)
+				if c.want == "" {
+					require.NoError(f.T, err)
+				} else {
+					wantError(f.T, err, c.want)
+				}
+			})
+		})
+	}
+}
+
+func TestAZoneDoesNotReturnWhileAGroupOfRelease7HasAVoterDown(t *testing.T) {
+	withCrossedGroup(t, func(f *admintest.Fleet, o *Operator) {
+		t, returned, isDown := f.T, admin.WantedOf(f.Config), true
+		f.Config.Sites = fleet.Sites{"west": fleet.Lost}
+		f.Edit = func(s *adminapi.Status) bool {
+			s.Layout, s.Bundle, s.SecondSite, s.FeatureLevel = returned.Layout, returned.Bundle, voter.Protected, session.EighthLevel-1
+			return !isDown || s.Slot != 2
+		}
+		for range 2 { // the second finds the return recorded
+			_, err := o.Return(t.Context(), "west")
+			wantError(t, err, "g0-s2 may have older files")
+		}
+		l, err := o.Look(t.Context())
+		if require.NoError(t, err); l.CostOf("east").Exposed == (Count{}) {
+			t.Errorf("the status says %q", l.CostOf("east").Loss())
+		}
+		isDown = false
+		_, err = o.Return(t.Context(), "west")
+		require.NoError(t, err)
+	})
 }
 
 func TestADrainOrALossIsNotDoneUntilTheVotersHaveIt(t *testing.T) {

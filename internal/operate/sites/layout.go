@@ -100,6 +100,8 @@ type Post struct {
 	Started int64
 	// Applied is how many entries its process has.
 	Applied uint64
+	// Unmounted means that its host lacks the slot's disk, so any process there runs without it. HasFiles means that its host has started this heir.
+	Unmounted, HasFiles bool
 }
 
 // An Activity is what the process at a post is doing.

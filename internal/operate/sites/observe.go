@@ -49,6 +49,7 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 		for _, p := range seen.Running() {
 			running[g.voter(p.Slot)] = append(running[g.voter(p.Slot)], p.Addr)
 			g.Slots[p.Slot].add(c.Config, seen, p)
+			g.addDisks(p)
 		}
 		for slot, p := range seen.Slots {
 			g.Slots[slot].findHolder(c.Config, seen, slot)
@@ -103,6 +104,19 @@ func (s *Slot) postOf(c *fleet.Config, p admin.Process) *Post {
 		}
 	}
 	return post
+}
+
+// addDisks records what a witness's process says of the disks on its host.
+func (g *Group) addDisks(p admin.Process) {
+	for slot := range g.Slots {
+		s := &g.Slots[slot]
+		for _, post := range []*Post{&s.Home, &s.Second, &s.Heir} {
+			if post.exists() && fleet.HostOf(post.Addr) == fleet.HostOf(p.Addr) {
+				post.Unmounted = post.Unmounted || slices.Contains(p.Status.Unmounted, slot)
+				post.HasFiles = post.HasFiles || slices.Contains(p.Status.HeirsHere, slot)
+			}
+		}
+	}
 }
 
 // findHolder follows the calls of add.

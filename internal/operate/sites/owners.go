@@ -34,7 +34,11 @@ func (l *Layout) checkAllHear(witness *Group, survey *orders.Plan) error {
 	for slot := range witness.Slots {
 		if at := l.unheardPlace(witness, slot, survey.Slots[slot]); at.exists() {
 			advice := "Start that host"
-			if l.isLost(at) && at.Addr == witness.Slots[slot].Heir.Addr { // a lost host is given no stand-in
+			if at.Unmounted {
+				advice = "Mount that disk, or if it is destroyed, remove its line of /etc/fstab or its mount unit"
+			} else if at.HasFiles {
+				advice = "See in that host's logs why the heir does not run"
+			} else if l.isLost(at) && at.Addr == witness.Slots[slot].Heir.Addr { // a lost host is given no stand-in
 				advice += " and run `muster site return " + at.Name + "`"
 			}
 			return admin.Permanent(fmt.Errorf("%s may have the latest disk of %v, which would not hear that %s is given up, and could help it to serve old data. "+
@@ -52,7 +56,7 @@ func (l *Layout) unheardPlace(witness *Group, slot int, surveyed orders.PlanSlot
 	isKnown := s.Voter.exists() || s.Holder.exists() || hasOnePlace
 	// A stand-in is seated only after the mark, and a home that is marked lost does not speak for its zone.
 	hasStandIn := l.isLost(s.Home) && s.Second.exists() && (!s.Heir.exists() || surveyed.Process.Addr != s.Heir.Addr)
-	isSilent := func(p Post) bool { return p.exists() && !p.In(l.Crossing.Second) && !p.runs() }
+	isSilent := func(p Post) bool { return p.exists() && !p.In(l.Crossing.Second) && (!p.runs() || p.Unmounted) }
 	switch at := s.place(); {
 	case !isCurrent && !at.In(l.Crossing.Second) && (!isKnown || !at.runs() || l.isLost(at)):
 		return at
@@ -60,7 +64,7 @@ func (l *Layout) unheardPlace(witness *Group, slot int, surveyed orders.PlanSlot
 		return s.Home
 	case isSilent(s.Second) && !l.isLost(s.Home):
 		return s.Second
-	case isSilent(s.Heir) && !witness.runsOn(s.Heir.Name): // a host that runs starts any heir that has files
+	case isSilent(s.Heir) && (s.Heir.Unmounted || s.Heir.HasFiles || !witness.runsOn(s.Heir.Name)): // another process there speaks for an idle heir
 		return s.Heir
 	}
 	return Post{}

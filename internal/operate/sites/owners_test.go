@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/rescue"
@@ -173,9 +173,34 @@ func TestAStandInThatWasMovedTakesItsSlotFromTheOneLeftBehind(t *testing.T) {
 	}
 }
 
-// The heir is silent, which is all that an unmounted disk shows, and only its host's stand-in answers.
-func TestOpenBugAnHeirsHostCountsAsHeardWithoutItsHeirsDisk(t *testing.T) {
-	l, w, eastern, survey := besideHeirs(t)
-	l = l.lose("west")
-	openbug.Shows(t, !eastern[0].Heir.runs() && l.checkAllHear(w, survey) == nil, "the take-over goes ahead with no word from the heir's disk")
+func TestAHostIsNotHeardWithoutItsDisksOfTheWitness(t *testing.T) {
+	for name, c := range map[string]struct {
+		atHome, runs, unmounted bool
+		want                    string
+	}{
+		"an heir's disk is unmounted":  {unmounted: true, want: "Mount that disk"},
+		"an heir runs without it":      {runs: true, unmounted: true, want: "Mount that disk"},
+		"a home runs without its disk": {atHome: true, runs: true, unmounted: true, want: "Mount that disk"},
+		"an heir cannot start":         {want: "why the heir does not run"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, w, _, survey := besideHeirs(t)
+			l = l.lose("west")
+			require.NoError(t, l.checkAllHear(w, survey))
+			slot := slices.IndexFunc(w.Slots, func(s Slot) bool { return s.Heir.In("east") })
+			post, says := &w.Slots[slot].Heir, &adminapi.Status{HeirsHere: []int{slot}}
+			if c.atHome {
+				post, says = &w.Slots[slot].Home, &adminapi.Status{}
+			}
+			if c.runs {
+				post.Activity, survey.Slots[slot] = Claiming, orders.PlanSlot{}
+				w.Slots[slot].Holder = *post
+			}
+			if c.unmounted {
+				says.Unmounted = []int{slot}
+			}
+			w.addDisks(admin.Process{Addr: post.Addr, Status: says})
+			wantError(t, l.checkAllHear(w, survey), c.want)
+		})
+	}
 }

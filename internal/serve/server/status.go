@@ -116,6 +116,9 @@ func (s *server) view(ctx context.Context) *view {
 		own.status.Owners, own.status.Misdirection = own.owners.OwnersDigest(), s.gossip.Misdirection()
 		own.status.StaleDeed = own.status.Role == voter.Leader && own.ownership != nil && !own.ownership.IsProved(s.credentials.Operators())
 	}
+	if s.isWitness() {
+		own.status.Unmounted, own.status.HeirsHere = s.neighbouringDisks()
+	}
 	if own.status.Standby {
 		own.status.Usage.MemoryFree = memory.Available()
 	}
