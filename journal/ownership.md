@@ -51,7 +51,7 @@ Seeds 1000 to about 1500, 2000 to 2900, and 3000 to 3599 were run while the code
   A founder on empty disks leaves a base at entry 1, which `showsService` ignores. On old disks the base is later, and `FoundingOrder` refuses a set with a lost record.
   Dropping that refusal is not plainly safe. A survey shows the same if the second record gave receipts and was then lost, and a step may be taken long after the census in which the group owned nothing. The order would then be a lossy recover that nobody confirmed.
   It [now goes ahead](bugs/a-grow-waits-for-a-record-that-was-never-made.md) if the second witness still has the group's closed record, since a witness loses all its records or none.
-- A group that has lost all its records goes by the other groups' records and the logs that the plan has read. A parcel that it sent, and that is still on its way, is seen by neither. No model checks this case.
+- A group that has lost all its records goes by the other groups' records and the logs that the plan has read. A parcel that it sent, and that is still on its way, was seen by neither. That [did give two owners](bugs/a-lost-sources-late-parcel-made-a-second-owner.md), so the target's records [now show it first](bugs/a-late-parcel-reached-a-target-that-nobody-had-asked.md). [parcel.pml](../spec/parcel.pml) checks this case.
 - A pair that a resize adds takes over half of the groups, since they are dealt out by number. Their old records are never deleted. A shrink removes no witness.
 - A retired group whose disks name a witness that the fleet lacks cannot be founded on them.
 - A grow from 40 groups to 41 is tested only in its files. Real processes add a witness only in a grow from one group to two.

@@ -27,6 +27,8 @@ type applyCmd struct {
 	// operator's change. Turn it on once you have read the refusal and mean that edit, as when many hosts have new
 	// addresses. See journal/stolen-keys.md.
 	Force bool `help:"Accept an edit that moves several voters of a group at once, crowds a host or a zone, or leaves a group no room; and a change of keys that may undo other changes."`
+
+	Timeout time.Duration `default:"1m" help:"After the end of second_site = \"async\", how long to wait until each write is saved in both zones (default: ${default})."`
 }
 
 func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
@@ -102,14 +104,11 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 	if !isRepeat {
 		fmt.Printf("`%s` shows what waits for a restart.\n", admin.NewClient(f).Command("status", ""))
 	}
-	return awaitFarVoters(ctx, published, isRepeat)
+	return c.awaitFarVoters(ctx, published, isRepeat)
 }
 
-// farPatience is how long `apply` waits for the groups to have all their writes in both zones.
-const farPatience = time.Minute
-
 // awaitFarVoters follows an edit that gives groups far voters, as the end of "async" does. A leader that lacks it still saves writes in one zone.
-func awaitFarVoters(ctx context.Context, before *fleet.Config, isRepeat bool) error {
+func (c *applyCmd) awaitFarVoters(ctx context.Context, before *fleet.Config, isRepeat bool) error {
 	f, err := fleet.Load(before.Dir)
 	if err != nil {
 		return err
@@ -117,7 +116,7 @@ func awaitFarVoters(ctx context.Context, before *fleet.Config, isRepeat bool) er
 	formed, err := f.Formed()
 	for group := range f.Groups {
 		if formed[group] && f.FarSite(group) != nil && (isRepeat || before.FarSite(group) == nil) {
-			o := sites.Operator{Platform: &sites.Hosts{Config: f}, Patience: farPatience, Say: newMover(f, farPatience).Say}
+			o := sites.Operator{Platform: &sites.Hosts{Config: f}, Patience: c.Timeout, Say: newMover(f, c.Timeout).Say}
 			_, err = o.AwaitChange(ctx, before, isRepeat)
 			return resume(err)
 		}

@@ -12,5 +12,6 @@ A script went one step further, and delivered the grow's parcel again. The group
 **Not chosen.** Comparing epochs. After a lossy recovery of other groups a fresh plan may rightly have lower ones, and would be refused for ever.
 
 **What remains.** A grow sets its bar only after its foundings, so an earlier plan has a lower one. By reading, a census whose reads straddled both could still pass, if the group was then retired while down and never got the shrink's bar.
+That [was shown, and is fixed](a-held-up-grow-founded-a-group-that-was-retired-since.md): an order names the latest closed record that its census saw, whatever the bars are.
 
 **Test.** `TestAFoundingThatWasPlannedBeforeAGrowAndAShrinkRevivesNoParcel`, with a mutant.

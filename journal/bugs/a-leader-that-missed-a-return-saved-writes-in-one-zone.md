@@ -17,6 +17,27 @@ A faster fetch only shortens the window.
 
 **Cost.** `site lose` takes effect once three voters of a group have the file, and a heartbeat later. While the zone is lost, or a group in two zones is async or uncrossed, a new leader gets their word with its first commit. No other fleet sends anything new.
 
-**What is left.** The word is sent only between builds of level 8, and an older voter is taken to agree. So the rule holds once all of a group's voters are upgraded (`TestOpenBugAVoterOfRelease7IsTakenToWaiveTheFarVoters`). A waiver lasts for its term, and `apply` does not wait for the leader as `site return` does: a leader that stays in office without the new file goes on as async, and `status` does not call its group protected. `CatchUp` still waits 2 s for each dark host, which now costs only time.
+**Tests.** `TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone` with two mutants, `TestALeaderThatMissedTheEndOfAsyncSavesNothingInTheEastAlone` with one, `TestAnyFileThatAsksForNoFarVoterIsAWaiver`, and `spec/waiver.pml`.
 
-**Tests.** `TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone` with two mutants, `TestALeaderThatMissedTheEndOfAsyncSavesNothingInTheEastAlone` with one, `TestAnyFileOfTwoZonesThatAsksForNoFarVoterIsAWaiver`, and `spec/waiver.pml`.
+## A leader that never got the file
+**Found by** reading, and then shown on real processes, as were the two cases after it.
+
+| case | what happened |
+|---|---|
+| The operator could not reach the leader's host, whose `muster up` was frozen | `apply` ended `"async"`, and exited with 0. A waiver lasts for its term, so the leader went on, and 1,522 confirmed writes were lost with its zone |
+| Three zones, of which one had three voters of a group | An async file was no waiver there, so a host that had missed the change led on its own word. 515 confirmed writes were lost |
+| Voters of release 7 | They ask for no quorum, and are taken to agree. By the simulator, one that has missed the change saves writes in one zone |
+
+**Fix.** Every async file is a waiver, in any number of zones. And `admin.Group.CheckProtected` is the one proof that a group waits for its far voters: its leader says so, and a quorum has the files. While any voter is of release 7, all five must have them.
+`apply`, `site return`, `rebalance` and `host remove` wait for that proof of each group that they have given far voters. If they have changed nothing, they may be repeating a run that failed, so they ask it of each group that serves. `status` and `site status` use it too.
+
+**A wrong guess.** The first version compared the layouts' digests. But the digest leaves `second_site` out, so an async voter seemed to have the files. Adding it would make every voter of release 7 in an async fleet look out of date. So a voter now says whether it is async, and one of release 7 must have the very bundle.
+
+**Not chosen.** Refusing `site return` while a group has voters of release 7: `upgrade` stops no host that a witness cannot spare, so such a fleet could be left in one zone for good.
+A follower could take its word back once it has the new file. That changes the protocol, and the command would still have to wait.
+
+**Cost.** `apply` takes one more look at the fleet in those cases, and fails after `--timeout`. A crossed group with voters of release 7 is not called protected while one is down, even if its files never changed.
+
+**What is left.** With voters of release 7, files can still go back after the proof, or an idle heir's host can lack them (`TestOpenBugAVoterOfRelease7IsTakenToWaiveTheFarVoters`). A leader of release 7 cannot be changed, and taking its followers to disagree would stop an async fleet in the middle of its upgrade.
+
+**Tests.** `TestTheEndOfAsyncIsNotDoneWhileNoLeaderIsKnownToHaveIt`, `TestAGroupIsNotProtectedWhileItsLeaderOrAQuorumMayLackTheFiles`, `TestAZoneDoesNotReturnWhileAGroupOfRelease7HasAVoterDown`.

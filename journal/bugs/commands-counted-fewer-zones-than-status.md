@@ -12,3 +12,8 @@
 On fewer than three nodes with no zones, `status` still gives none, and the commands still refuse loose pods.
 
 **Test.** `TestCommandsRefuseThePodsThatStatusFails`.
+
+## What is left
+Only a pod that runs says which zone it is in, and no roster records that. So with loose pods in zones a, a, b and c, and the fifth down, the verdict is unknown. It is never passed, and `voters` fails meanwhile.
+Counting the silent pod as a third in the fullest zone was rejected by reading. `CheckPlaced` shares the verdict, so a sound fleet of release 7 would be refused for good, with advice to delete claims, whenever one pod was restarting.
+A fix would read the zone of the pod's volume, which the operator's pod may not do. `TestOpenBugAPodThatIsDownHidesAZoneWithThreeVoters` shows it.

@@ -58,9 +58,19 @@ Both of the witness's hosts in the first zone were off while their heirs were se
 
 A first version refused at once when that stand-in was silent. On real processes `recover --all` then had too few of the witness's processes, since the other stand-ins still stood by. Now the command asks for `site lose` of that host, as it does for a home, and refuses once they all run.
 
-**Cost.** If the second zone is lost while one such host is down, even an idle one or a home whose heir serves, it takes `recover --all`. The rule takes a removal of such a host for the operator's word that its disks are gone, and takes a host that runs a stand-in to have its heir's disk mounted.
+**Cost.** If the second zone is lost while one such host is down, even an idle one or a home whose heir serves, it takes `recover --all`. The rule takes a removal of such a host for the operator's word that its disks are gone.
 
 **Tests.** `TestATakeOverHearsFromEveryPlaceWhereAWitnessVoterMayBe`, `TestAnIdleHeirsHostIsHeardThroughAStandIn`, `TestOnlyAPlaceThatATakeOverWouldAskSpeaksForTheFirstZone`, and the model with `SLEEPERS`.
+
+## A disk that was not mounted
+A witness's process starts even without its disk, since a restart needs one in every slot. So a host that answered did not show that its disk had heard. This came from reading. On real processes, two heirs' hosts then booted without the disks in their `/etc/fstab`, and `site lose` of the second zone went ahead. A home had the same hole, and so did an heir that could not start beside its host's stand-in.
+
+**Fix.** In two zones, a witness's process reports which of that witness's disks its host lacks, and which heirs it has started. `unheardPlace` takes such a place for silent.
+Holding the process back was rejected: a seated stand-in would then not restart, because of another slot's disk.
+
+**Cost.** A take-over waits until the disk is mounted, or its line is removed, which is the operator's word that it is destroyed. A process of release 7 reports nothing. A disk that neither `/etc/fstab` nor a mount unit lists looks like one that was replaced, so its return is a restored disk, as below.
+
+**Test.** `TestAHostIsNotHeardWithoutItsDisksOfTheWitness`.
 
 ## What is left
 A witness's disk that is restored, beside restored data disks, is [a limit](../../docs/limits.md#a-restored-witness-beside-a-zone-that-was-given-up). That tester checked this proof, and found it sound.

@@ -35,10 +35,8 @@ A second reader (a model) compared the first and the third with their originals.
 - The script of closed HTTP ports still finds logins refused, as the changelog says that they will be. `status` now fails meanwhile.
 
 ## Leads that nobody has followed
-- A waiver lasts for its term, and `apply` does not wait for the leader, so one that never gets the new file stays `"async"`. `status` does not call it protected. An `"async"` fleet in three zones has no waiver at all.
 - Wrong clocks, Nudsf across a restore, real tokens, unproved salvages, scheduled backups on Kubernetes, and a voter that is started by hand during a move.
 - Unordered writes to one hash slot, through the proxy, are ten times slower than ordered ones, in release 7 too.
-- With a witness's host down and the other zone lost, `recover --all` refuses until both have had `site lose`.
 - `stolen_under` in `hosts.json` is untested across split bundles, and release 7 drops it.
 - The simulator's referee drops some checks after a lossy `recover`, and its random runs meet no fork.
 - `TestATransactionThatFailsChangesNothing` failed once on starved cores, and its output was not kept.

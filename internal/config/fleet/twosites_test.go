@@ -118,7 +118,7 @@ func TestOnlyACrossedGroupWithAFarPlaceInServiceWaitsForIt(t *testing.T) {
 	}
 }
 
-func TestAnyFileOfTwoZonesThatAsksForNoFarVoterIsAWaiver(t *testing.T) {
+func TestAnyFileThatAsksForNoFarVoterIsAWaiver(t *testing.T) {
 	for _, zones := range []int{0, 1, 2, 3, 5} {
 		for _, setting := range []string{"", "sync", "async"} {
 			c := placedOn(1, zonedHosts(10, zones), 10)
