@@ -13,7 +13,8 @@ On fewer than three nodes with no zones, `status` still gives none, and the comm
 
 **Test.** `TestCommandsRefuseThePodsThatStatusFails`.
 
-## What is left
-Only a pod that runs says which zone it is in, and no roster records that. So with loose pods in zones a, a, b and c, and the fifth down, the verdict is unknown. It is never passed, and `voters` fails meanwhile.
-Counting the silent pod as a third in the fullest zone was rejected by reading. `CheckPlaced` shares the verdict, so a sound fleet of release 7 would be refused for good, with advice to delete claims, whenever one pod was restarting.
-A fix would read the zone of the pod's volume, which the operator's pod may not do. `TestOpenBugAPodThatIsDownHidesAZoneWithThreeVoters` shows it.
+## A pod that is down
+This came from reading. Only a pod that runs says which zone it is in. So with loose pods in zones a, a, b and c, and the fifth down, `status` gave no verdict, and the commands went ahead.
+In a group that serves, such a pod now counts as one whose zone is not known, and so may be the third. A group that does not serve is left out, since `form` meets pods that have yet to start.
+
+**Cost.** A fleet that was made with `--zones prefer`, and is spread well by chance, fails `placement` while a pod is down, and those commands refuse it meanwhile. The test is `TestUnpinnedPodsPassPlacementOnlyWithProof`.

@@ -33,7 +33,8 @@ func (c *Client) ZonesOf(groups []*Group) map[string]bool {
 
 // JudgePods is the one verdict, for `status` and [Client.CheckPlaced], on pods whose zones Kubernetes has chosen.
 // Give it every group and witness: one cannot tell whether its only zone is the cluster's.
-// Each needs proof: its scheduler's rule, or its pods' zones. A pod that is down gives neither, which leaves the verdict unsure.
+// Each needs proof: its scheduler's rule, or its pods' zones. A pod that is down gives neither.
+// That fails a serving group if it could be a zone's third among loose pods, and otherwise leaves the verdict unsure.
 func (c *Client) JudgePods(all []*Group) (isSure bool, err error) {
 	hasStandIns := len(c.Config.SecondHomes) > 0
 	if !c.Config.HasUnpinnedPods() || c.Config.IsCrossed() {
@@ -48,6 +49,9 @@ func (c *Client) JudgePods(all []*Group) (isSure bool, err error) {
 			fullest = max(fullest, g.CountSlots(func(q Process) bool { return q.Zone != "" && q.Zone == p.Zone }))
 		}
 		untold := g.CountSlots(func(p Process) bool { return p.Runs() && p.Zone == "" })
+		if zones > 1 && g.Health.Serving() { // a new group's pods may have yet to start
+			untold += len(g.Slots) - g.CountSlots(Process.Runs)
+		}
 		loose := g.CountSlots(func(p Process) bool { return p.Runs() && !p.Status.Spread })
 		if fullest > fleet.Spare && zones == 2 {
 			err = fleet.ErrUnpinned
