@@ -18,7 +18,8 @@ A dead callback only lowers the rate at which that begins, by the rounds that pa
 | 10,000 through three gateways, before | 1,683 | 20 s |
 | after | all | 26 s |
 
-No write failed. The rules about other gateways' clocks came later, from reading, and one more run with one gateway and one with three lost nothing. No run had two groups, or real clocks that differed.
+No write failed. The rules about other gateways' clocks came later, from reading, and one more run with one gateway and one with three lost nothing. No run had clocks that differed.
+With two groups and 32 writers, all 4,424 notices came. Each group was then frozen in turn: the writes to the other waited once, for a second, and about 2,600 of its 4,200 notices were lost each time.
 
 **The first design** [waited for any feed whose pages took under half a second](../patches/pacing-behind-any-quick-page.diff). A callback that took 300 ms then cost the other no notice, where it had cost 282 of 2,000. But 20 s of writes took 57 s, 128 failed, and one waited for 5 s. So one subscriber could stall a storage.
 Now writes wait only if the time of sending is in proportion to that of a round. With that callback they are as quick as before, and as many notices are lost.
