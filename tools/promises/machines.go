@@ -81,7 +81,7 @@ func watchHomes() []string {
 	return slices.Collect(maps.Keys(w.watched))
 }
 
-// settleMachines waits for five ready voters in each witness and each of the first groups, and seats those that are refused.
+// settleMachines waits for a ready voter in each slot of the witnesses and the first groups, and seats those that are refused.
 // It asks all at once, since other operators stop machines meanwhile.
 func settleMachines(after string) {
 	settled := await(patience, func() bool {
@@ -98,7 +98,7 @@ func settleMachines(after string) {
 		if refused.Load() {
 			w.operate("replace", "--all", "--timeout", "15s")
 		}
-		return int(seated.Load()) == 5*(w.groups+len(w.rows("witness")))
+		return int(seated.Load()) == 5*w.groups+len(slices.Concat(w.rows("witness")...))
 	})
 	if !expect(p(4, 18, 34), settled, "a slot was still vacant after %q", after) {
 		w.operate("status")
