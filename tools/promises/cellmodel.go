@@ -474,7 +474,7 @@ func (v *verdict) judgeRepeats() {
 		return reflect.DeepEqual(again, first) || wroteNothing && slices.Contains(words, "NX") && first != nil || returnsValue && unseen(again)
 	}
 	for _, r := range v.Repeats {
-		again, first := r.Again.any, r.Reply.any
+		again, first := inTodaysWords(r.Again.any), inTodaysWords(r.Reply.any)
 		promises, right := p(40, 239), true
 		if r.Age >= v.idWindow() {
 			promises = p(115)

@@ -16,6 +16,28 @@ const (
 	lastWithoutWitnesses = "939c3e24"
 )
 
+// rewording has the errors that a group remembers for a repeat, and whose text has changed since the last release.
+var rewording = strings.NewReplacer(
+	"the session has an owner and a fence that this write does not hold, or the whole owner has been fenced: stop acting for it, or read it and hand it over",
+	"the write does not have the session's owner and fence, or the whole owner has been fenced: stop acting for it, or read it and hand it over. "+
+		"If it has come from a fenced owner, its heir must give IFOWNER",
+	"an heir has itself been fenced:", "an heir has itself been fenced, or the sender has:")
+
+// inTodaysWords lets replies of the two builds be compared.
+func inTodaysWords(reply any) any {
+	switch r := reply.(type) {
+	case failure:
+		return failure(rewording.Replace(string(r)))
+	case []any:
+		list := slices.Clone(r)
+		for i := range list {
+			list[i] = inTodaysWords(list[i])
+		}
+		return list
+	}
+	return reply
+}
+
 // mixing, while set, makes a voter that starts take either binary.
 var mixing atomic.Bool
 
