@@ -9,15 +9,15 @@
 **Fix.** `voter/waiver.go`. A leader whose file marks the far places lost holds its answers until a quorum has agreed, in its term. A follower agrees in its replies to appends and heartbeats, if its own file asks for no far voter.
 `site return` ends only once the leader and every voter that answers have the new file, so no later leader finds such a quorum. It waits for its files, or yields to a follower that hears the second zone.
 
-**The same loss after `"async"`.** An independent tester (a model) found it at `ebfb41fc`. The first fix asked for a quorum only if the file marked the far places lost. A host that missed the change of `second_site` to `"sync"` led on its own word, and up to 646 confirmed writes were lost. Now `Config.FarIsWaived` is true of every data group in two zones whose file asks for no far voter, whatever the reason.
+**The same loss after `"async"`.** An independent tester (a model) found it at `ebfb41fc`. The first fix asked for a quorum only if the file marked the far places lost. A host that missed the change of `second_site` to `"sync"` led on its own word, and up to 646 confirmed writes were lost. The second fix asked for one in every file of two zones. [The third](#a-file-from-before-the-second-zone) asks always.
 
 **What was not chosen.** The roster cannot tell a far voter that has been seated since the loss from one that was seated before, unless the file names generations. And after an interrupted return, `site lose` would have nothing new to say.
 A leader that remembered its predecessor's word would forget it at a restart, and could not tell whether that word or its own file is the later.
 A faster fetch only shortens the window.
 
-**Cost.** `site lose` takes effect once three voters of a group have the file, and a heartbeat later. While the zone is lost, or a group in two zones is async or uncrossed, a new leader gets their word with its first commit. No other fleet sends anything new.
+**Cost.** `site lose` takes effect once three voters of a group have the file, and a heartbeat later. A new leader gets their word with its first commit.
 
-**Tests.** `TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone` with two mutants, `TestALeaderThatMissedTheEndOfAsyncSavesNothingInTheEastAlone` with one, `TestAnyFileThatAsksForNoFarVoterIsAWaiver`, and `spec/waiver.pml`.
+**Tests.** `TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone` with two mutants, and `spec/waiver.pml`.
 
 ## A leader that never got the file
 **Found by** reading, and then shown on real processes, as were the two cases after it.
@@ -41,3 +41,27 @@ A follower could take its word back once it has the new file. That changes the p
 **What is left.** With voters of release 7, files can still go back after the proof, or an idle heir's host can lack them (`TestOpenBugAVoterOfRelease7IsTakenToWaiveTheFarVoters`). A leader of release 7 cannot be changed, and taking its followers to disagree would stop an async fleet in the middle of its upgrade.
 
 **Tests.** `TestTheEndOfAsyncIsNotDoneWhileNoLeaderIsKnownToHaveIt`, `TestAGroupIsNotProtectedWhileItsLeaderOrAQuorumMayLackTheFiles`, `TestAZoneDoesNotReturnWhileAGroupOfRelease7HasAVoterDown`.
+
+## A file from before the second zone
+**Found by** an independent tester (a model), at `7f459d6c`.
+
+**How it showed.** A fleet in one zone, or with none named, came to two. One host was off meanwhile, or was later restored, and its voter led before it had fetched the new files. Up to 2,423 confirmed writes were lost with the first zone.
+
+**Cause.** It was the old file that said whether it might be out of date (`Config.FarIsWaived`). Each fix had added one more kind of file to that.
+
+**Fix.** `FarIsWaived` is gone. Every leader of a group with records needs a quorum's word before it does without far voters.
+Two small rules go with that. A leader whose file stops asking for far voters goes on with those that it had until the quorum agrees, or a fleet on its way to three zones would pause while the file spreads.
+And `CheckProtected` wants the leader's own files to be the latest, as `spec/waiver.pml` always did, since such a leader still says that it is protected.
+
+**Not chosen.** Letting no voter lead that knows of a later version of the files. A restored host may not know of one yet.
+
+**Cost.** A few bytes in each term's first appends and their replies. Followers send their first note of a term one append or heartbeat later. In the simulator, from a leader's freeze to the next saved write, in one zone, with 60 seeds each:
+
+| median / worst, ms | before | after |
+|---|--:|--:|
+| busy | 156.4 / 162.2 | 156.4 / 162.2 |
+| idle | 1,297 / 1,372 | 1,297 / 1,372 |
+
+A new leader whose file asks for no far voter now waits while three voters' files still do, in any number of zones. That lasts until they have fetched it.
+
+**Tests.** `TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone`, whose voters are now told nothing but that they have no far voters, and `TestALeaderThatIsFirstToNeedNoFarVoterGoesOnWithThem`, each with mutants.

@@ -32,8 +32,11 @@ var twoSiteMutants = []mutant{
 	{"a follower waives the far voters that its file asks for", "TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone", []edit{
 		{"protocol/voter/waiver.go", "if len(n.cfg.IsFar) > 0 {", "if false {"},
 	}},
-	{"an async file needs no quorum's word", "TestALeaderThatMissedTheEndOfAsyncSavesNothingInTheEastAlone", []edit{
-		{"config/fleet/twosites.go", "c.IsAsync() || c.Crossing()", "c.Crossing()"},
+	{"a leader forgets its far voters before a quorum has", "TestALeaderThatIsFirstToNeedNoFarVoterGoesOnWithThem", []edit{
+		{farFile, "range l.waiver.isFar {", "range l.cfg.IsFar {"},
+	}},
+	{"an async file frees a zone that was given up", "config/fleet.TestAsyncChangesNoRuleOfARollCall", []edit{
+		{"config/fleet/rollcallplaces.go", "c = c.asIfSync()", ""},
 	}},
 	{"a leader that is cut from the far site stays", "TestALeaderThatAloneIsCutFromTheWestYields", []edit{
 		{farFile, "if l.missesFarSite() && ", "if false && "},

@@ -9,6 +9,7 @@ import (
 
 // RollCallPlaces returns what a group's roll calls need to know of the layout.
 func (c *Config) RollCallPlaces(group int) roster.Places {
+	c = c.asIfSync()                // that setting moves no voter, and a zone can be given up before it or after it
 	inService := map[int][]string{} // by slot
 	for slot := range c.row(group) {
 		v := Voter{group, slot}
@@ -33,4 +34,10 @@ func (c *Config) RollCallPlaces(group int) roster.Places {
 		}
 	}
 	return places
+}
+
+func (c *Config) asIfSync() *Config {
+	same := *c
+	same.SecondSite = "sync"
+	return &same
 }

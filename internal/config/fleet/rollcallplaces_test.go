@@ -32,6 +32,21 @@ func TestAWitnessCountsTheFirstZoneUntilThatIsMarkedLost(t *testing.T) {
 	}
 }
 
+func TestAsyncChangesNoRuleOfARollCall(t *testing.T) {
+	c := crossedBesideSix()
+	c.SecondSite = "async"
+	for _, sites := range []Sites{nil, {"west": Lost}} {
+		for _, group := range []int{0, witness.Group(0)} {
+			places := c.WithSites(sites).RollCallPlaces(group)
+			for slot, addr := range c.row(group) {
+				if places.SpeaksForFirstZone(roster.Occupant{Process: roster.Process{Slot: slot, Addr: addr}}) != (c.HostAt(addr).Zone == "east") {
+					t.Errorf("[stale-read] with %v, it mistakes whether %s speaks for the first zone", sites, addr)
+				}
+			}
+		}
+	}
+}
+
 func TestOnlyAPlaceThatATakeOverWouldAskSpeaksForTheFirstZone(t *testing.T) {
 	c, w := crossedBesideSix(), witness.Group(0)
 	slot := slices.IndexFunc(c.row(w), func(addr string) bool { return HostOf(addr) == "u1" })

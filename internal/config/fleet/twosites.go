@@ -269,15 +269,6 @@ func (c *Config) FarSite(group int) func(roster.Process) bool {
 	return nil
 }
 
-// FarIsWaived reports whether a group has no [Config.FarSite], though a later file may give it one.
-// The reason does not matter: lost places, a layout in two zones that is not yet crossed, or "async" in any number of zones.
-func (c *Config) FarIsWaived(group int) bool {
-	if near := cmp.Or(c.crossedAt(group), c.crossedOnArrival(group)); near != "" {
-		return !c.hasFarPlace(group, near)
-	}
-	return !witness.Is(group) && (c.IsAsync() || c.Crossing().Exists())
-}
-
 // NextFarSite is FarSite as it will be, while a move passes a crossed group's majority straight to another zone. It is otherwise nil.
 // The file does not say whether that voter has been seated, so the notes wait for both.
 func (c *Config) NextFarSite(group int) func(roster.Process) bool {

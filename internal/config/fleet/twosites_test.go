@@ -118,28 +118,6 @@ func TestOnlyACrossedGroupWithAFarPlaceInServiceWaitsForIt(t *testing.T) {
 	}
 }
 
-func TestAnyFileThatAsksForNoFarVoterIsAWaiver(t *testing.T) {
-	for _, zones := range []int{0, 1, 2, 3, 5} {
-		for _, setting := range []string{"", "sync", "async"} {
-			c := placedOn(1, zonedHosts(10, zones), 10)
-			c.SecondSite = setting
-			if got, want := c.FarIsWaived(0), setting == "async"; got != want || c.FarIsWaived(witness.Group(0)) {
-				t.Errorf("[waiver] in %d zones with %q, the group's far voters are waived: %v, and the witness's: %v", zones, setting, got, c.FarIsWaived(witness.Group(0)))
-			}
-		}
-	}
-	if !placedOn(1, zonedHosts(6, 2), 6).WithSites(Sites{"z1": Lost}).FarIsWaived(0) {
-		t.Error("[waiver] a lost zone is not waived")
-	}
-	uncrossed := must(Options{Groups: 45, Hosts: hostsIn(3, 3), Settings: Settings{SecondSite: "async"}}.Draft(""))
-	uncrossed.SecondSite = "sync"
-	for g := range 45 {
-		if uncrossed.FarIsWaived(g) != (uncrossed.FarSite(g) == nil) {
-			t.Errorf("[waiver] before a rebalance, group %d has both a far site and a waiver, or neither", g)
-		}
-	}
-}
-
 func TestFencedNeedsAThirdSite(t *testing.T) {
 	hosts, fenced := zonedHosts(6, 2), Settings{RollCall: "fenced"}
 	_, err := Options{Groups: 2, Hosts: hosts, Settings: fenced}.Draft("")

@@ -36,11 +36,8 @@ func (p *Process) markWest(lost bool) {
 	p.TwoSites = !lost
 	if p.up() {
 		p.voter.SetFar(p.isFar()...)
-		p.voter.SetFarIsWaived(p.farIsWaived())
 	}
 }
-
-func (p *Process) farIsWaived() bool { return !p.TwoSites && p.world.referee.westWasLost }
 
 func (p *Process) isFar() []func(roster.Process) bool {
 	if p.TwoSites {

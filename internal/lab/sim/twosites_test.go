@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -267,27 +265,24 @@ func savesInTheEastAlone(w *World, east []*Process) (saved bool) {
 
 func giveUpWest(p *Process) { p.markWest(true) }
 
-func wantNoWaiverWithoutAQuorum(t *testing.T, waive func(*Process)) {
+// A voter is told the same by a file that marks the west lost, one that says "async", and one from before the fleet had two zones.
+func TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone(t *testing.T) {
 	scenario(t, func(w *World) {
 		east, _ := inTwoSites(w, 400*ms)
-		informed := missReturn(w, east, waive)
+		informed := missReturn(w, east, giveUpWest)
 		w.Require("the write is not saved", !savesInTheEastAlone(w, east))
-		waive(informed) // the operator does without the west again
+		giveUpWest(informed) // the operator does without the west again
 		save(w, "alone again")
 	})
 }
 
-func TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone(t *testing.T) {
-	wantNoWaiverWithoutAQuorum(t, giveUpWest)
-}
-
-func TestALeaderThatMissedTheEndOfAsyncSavesNothingInTheEastAlone(t *testing.T) {
-	hosts := []fleet.Host{{Name: "a", Zone: "east"}, {Name: "b", Zone: "east"}, {Name: "c", Zone: "east"}, {Name: "d", Zone: "west"}, {Name: "e", Zone: "west"}}
-	file, err := fleet.Options{Groups: 1, Hosts: hosts, Settings: fleet.Settings{SecondSite: "async"}}.Draft("")
-	require.NoError(t, err)
-	wantNoWaiverWithoutAQuorum(t, func(p *Process) {
-		giveUpWest(p)
-		p.voter.SetFarIsWaived(file.FarIsWaived(0))
+func TestALeaderThatIsFirstToNeedNoFarVoterGoesOnWithThem(t *testing.T) {
+	scenario(t, func(w *World) {
+		inTwoSites(w, 5*ms)
+		leader := w.Leader()
+		giveUpWest(leader)
+		w.Do(tooLargeForATail(w, "large"))
+		w.Require("it has not had to yield", w.Leader() == leader)
 	})
 }
 

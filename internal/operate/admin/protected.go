@@ -36,7 +36,7 @@ func (g *Group) CheckProtected(want FilesWanted) error {
 		return fmt.Errorf("%s is not yet known to have all its writes in both zones", GroupName(g.Number))
 	}
 	isUpgraded := LowestLevel([]*Group{g}) >= session.EighthLevel
-	if isUpgraded && g.Shape().Commits(g.CountSlots(want.areAt)) {
+	if isUpgraded && want.areAt(*g.Leader()) && g.Shape().Commits(g.CountSlots(want.areAt)) {
 		return nil
 	}
 	for _, p := range g.Slots {

@@ -103,6 +103,7 @@ func TestAGroupIsNotProtectedWhileItsLeaderOrAQuorumMayLackTheFiles(t *testing.T
 		want string
 	}{
 		"the leader is async":      {func(s *adminapi.Status) bool { s.SecondSite = ""; return true }, "in both zones"},
+		"it alone has old files":   {func(s *adminapi.Status) bool { s.Async = s.Role == voter.Leader; return true }, "may have older files"},
 		"only the west answers":    {func(s *adminapi.Status) bool { return s.Slot > 2 }, "in both zones"},
 		"three voters are async":   {func(s *adminapi.Status) bool { s.Async = s.Slot > 1; return true }, "g0-s2 may have older files"},
 		"three do not answer":      {func(s *adminapi.Status) bool { return s.Slot < 2 }, "g0-s2 may have older files"},

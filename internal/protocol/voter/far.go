@@ -77,7 +77,7 @@ func (l *leader) reviewFarSite() {
 
 // storedFar returns how far a base may go. While the third voter changes sites, each of them must have it.
 func (l *leader) storedFar() (stored uint64) {
-	for i, isFar := range l.cfg.IsFar {
+	for i, isFar := range l.waiver.isFar {
 		if by := l.storedBy(isFar); i == 0 || by < stored {
 			stored = by
 		}

@@ -6,21 +6,21 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// A file which waives the far voters may be older than one that asks for them, since no change waits for a voter that is down.
+// Any file that asks for no far voter may be older than one that does, since no change waits for a voter that is down.
 // But the group is not called protected until a quorum has the new file.
-// So a leader does without far voters only once a quorum has agreed to that, in its own term.
+// So in every fleet, a leader does without far voters only once a quorum has agreed to that, in its own term.
+// The replies that commit its first entry carry that word, so it takes no round of its own.
 
 // waiverLevel is that of the builds which say whether they agree. An older one is taken to.
 const waiverLevel = session.EighthLevel
 
 // A waiver has the voters that have agreed since the leader's file last asked for far voters.
 type waiver struct {
+	// isFar is what that file asked for. It holds until the waiver is granted, so a group whose far voters are up does not pause meanwhile.
+	isFar   []func(roster.Process) bool
 	agreed  [roster.MaxSlots]roster.Incarnation
 	granted bool
 }
-
-// SetFarIsWaived changes Config.FarIsWaived.
-func (v *Voter) SetFarIsWaived(waived bool) { v.cfg.FarIsWaived = waived }
 
 // offerWaiver tells a leader that waits for far voters if this member's file asks for none.
 func (n *node) offerWaiver(to roster.Incarnation, body *message.Raft) {
@@ -42,9 +42,9 @@ func (l *leader) hearWaiver(sender roster.Incarnation, body *message.Raft) {
 func (l *leader) needsFarVoter() bool {
 	switch {
 	case len(l.cfg.IsFar) > 0:
-		l.waiver = waiver{}
+		l.waiver = waiver{isFar: l.cfg.IsFar}
 		return true
-	case !l.cfg.FarIsWaived || l.cfg.Level < waiverLevel:
+	case !l.notes.needed() || l.cfg.Level < waiverLevel:
 		return false
 	case l.ready && !l.waiver.granted: // until then its roster may be old too
 		agreed := 0

@@ -41,7 +41,6 @@ func (s *server) followPreference() {
 		s.voter.AllowRounds(mostRounds)
 	}
 	s.voter.SetFar(by.layout.FarSites(s.cfg.Group, by.seats)...)
-	s.voter.SetFarIsWaived(by.layout.FarIsWaived(s.cfg.Group))
 	s.voter.SetPlaces(by.layout.RollCallPlaces(s.cfg.Group))
 	s.voter.Prefer(by.layout.LeadershipAt(s.cfg.Group, hashSlots, by.seated), by.layout.NearWitnesses(s.cfg.Group, s.zone()))
 }
