@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -135,6 +136,35 @@ func TestAWriteReportsALossInAGroupThatItsHashSlotOnlyPassedThrough(t *testing.T
 			return err
 		})
 	}
+}
+
+// Each parcel changes an anchor, and so can overtake a probe that a write waits for. Large sessions make many parcels.
+func TestWritesThatTakeAliasesOutlastMovesInAFleetThatWasOnceRecovered(t *testing.T) {
+	f, groups, dial := ownFleet(t)
+	loseGroup1(f, groups[1])
+	sessions, moved := client.Bytes(dial()), make(chan struct{})
+	for range 400 {
+		must(sessions.Create(t.Context(), rand.Text(), "smf", make([]byte, 50_000)))
+	}
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer close(moved)
+	for range 8 {
+		writers.Go(func() {
+			for {
+				select {
+				case <-moved:
+					return
+				case <-time.After(5 * time.Millisecond):
+				}
+				if _, err := sessions.Create(t.Context(), rand.Text(), "smf", nil, client.Alias(rand.Text())); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	f.MustRun("move", "--hash-slots", "0-8000", "--to", "1")
 }
 
 func TestAListingEndsAtARestoreBetweenTwoGroups(t *testing.T) {
