@@ -17,7 +17,6 @@ import (
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/upkeep"
-	"example.com/muster/internal/store/keyspace"
 )
 
 // stopPatience is how long a resize waits for `muster up` to stop the voters of retired groups.
@@ -68,7 +67,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 			return resumable(err, client.Command("resize", "--groups %d", c.Groups))
 		}
 	}
-	plan, err := c.mover(f).NewPlan(ctx, c.Groups, func(m keyspace.Map) []keyspace.Transfer { return m.BalanceWithin(c.Groups, f.HomeRanges()) })
+	plan, err := c.mover(f).NewResize(ctx, c.Groups)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/muster/internal/operate/admin"
@@ -189,5 +190,10 @@ func PrintPlan(p admin.Printer, plan *moves.Plan) {
 			who = "groups " + span(run) + " each have"
 		}
 		p.Printf("  %s %s hash slots, and will have %s\n", who, span(before), span(after))
+	}
+	large := plan.LargeHashSlots()
+	for _, hashSlot := range slices.Sorted(maps.Keys(large)) {
+		p.Printf("  %s hash slot %d has %s, and moves in one piece. Its keys wait meanwhile, and so does every take from a pool in it\n",
+			p.Alarm("Pause:"), hashSlot, admin.Size(large[hashSlot]))
 	}
 }

@@ -24,7 +24,7 @@ type Plan struct {
 	// KeepsOpen ends a shrink before it closes the emptied groups, so that they can go on redirecting clients.
 	KeepsOpen bool
 
-	// reports are the groups' own, and only size the orders.
+	// reports are the groups' own, and only size the orders and show which hash slots are large.
 	reports Reports
 }
 

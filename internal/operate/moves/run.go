@@ -17,6 +17,17 @@ import (
 
 // NewPlan takes a census, and is then [PlanFrom]. It changes nothing.
 func (m *Mover) NewPlan(ctx context.Context, goal int, choose func(keyspace.Map) []keyspace.Transfer) (*Plan, error) {
+	return m.newPlan(ctx, func(c *owners.Census, _ Reports) (*Plan, error) { return PlanFrom(c, goal, choose) })
+}
+
+// NewResize is NewPlan for a resize to so many groups.
+func (m *Mover) NewResize(ctx context.Context, goal int) (*Plan, error) {
+	return m.newPlan(ctx, func(c *owners.Census, rs Reports) (*Plan, error) {
+		return planResize(c, goal, m.Config.HomeRanges(), rs)
+	})
+}
+
+func (m *Mover) newPlan(ctx context.Context, plan func(*owners.Census, Reports) (*Plan, error)) (*Plan, error) {
 	c := m.Client
 	if !c.Config.HasWitnesses() {
 		return nil, fmt.Errorf("hash slots move only in a fleet that has witnesses: first run `%s`", c.Command("migrate", ""))
@@ -33,11 +44,12 @@ func (m *Mover) NewPlan(ctx context.Context, goal int, choose func(keyspace.Map)
 	if err != nil {
 		return nil, err
 	}
-	p, err := PlanFrom(census, goal, choose)
+	reports := c.Reports(ctx, groups)
+	p, err := plan(census, reports)
 	if err != nil {
 		return nil, err
 	}
-	p.reports = c.Reports(ctx, groups)
+	p.reports = reports
 	return p, ctx.Err()
 }
 

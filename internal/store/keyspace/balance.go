@@ -41,7 +41,7 @@ func Split(ranges []Range, n int) (head, tail []Range) {
 func (m Map) Balance(groups int) []Transfer { return m.BalanceWithin(groups, nil) }
 
 // spread is Balance for the hash slots within some bounds, and for some groups, which are in rising order.
-func (m Map) spread(bounds Range, groups []int) (transfers []Transfer) {
+func (m Map) spread(bounds Range, groups []int, spared func(hashSlot int) bool) (transfers []Transfer) {
 	owned := make([][]Range, max(slices.Max(groups)+1, m.groups))
 	for _, r := range m.Within(bounds) {
 		owned[r.Group] = append(owned[r.Group], r)
@@ -63,8 +63,10 @@ func (m Map) spread(bounds Range, groups []int) (transfers []Transfer) {
 	for source, ranges := range owned {
 		// Giving away the shortest ranges first keeps the map, and so every route, short.
 		slices.SortStableFunc(ranges, func(a, b Range) int { return a.Len() - b.Len() })
-		surplus, _ := Split(ranges, max(excess[source], 0))
+		others := Select(ranges, func(hashSlot int) bool { return !spared(hashSlot) })
+		surplus, _ := Split(append(others, Select(ranges, spared)...), max(excess[source], 0))
 		slices.SortFunc(surplus, func(a, b Range) int { return a.First - b.First })
+		surplus = Select(surplus, func(int) bool { return true }) // which joins neighbours
 		for len(surplus) > 0 {
 			for excess[target] >= 0 {
 				target++

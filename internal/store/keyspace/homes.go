@@ -36,12 +36,17 @@ func Shares(hashSlots, homes []Range) []int {
 
 // BalanceWithin is like Balance, but gives each group hash slots of only one home, and equal numbers within that.
 // The homes must cover all hash slots, in order. With none, or with more than there are groups, it is Balance.
-func (m Map) BalanceWithin(groups int, homes []Range) (transfers []Transfer) {
+func (m Map) BalanceWithin(groups int, homes []Range) []Transfer {
+	return m.BalanceSparing(groups, homes, func(int) bool { return false })
+}
+
+// BalanceSparing is like BalanceWithin, but a group gives a spared hash slot away only if it has too few others.
+func (m Map) BalanceSparing(groups int, homes []Range, spared func(hashSlot int) bool) (transfers []Transfer) {
 	if len(homes) == 0 || len(homes) > groups {
 		homes = []Range{{Last: HashSlots - 1}}
 	}
 	for i, members := range m.allot(groups, homes) {
-		transfers = append(transfers, m.spread(homes[i], members)...)
+		transfers = append(transfers, m.spread(homes[i], members, spared)...)
 	}
 	return transfers
 }
