@@ -20,7 +20,7 @@ The repair after a recovery is exempt, and a session keeps what it carries. A cl
 A value that was taken before the change stays usable until it is swept, like one that a session carries. Another process's ready values last for up to five seconds.
 
 **A second pool could still give such a value,** or one that a session had kept. Voiding the first pool's tokens would not have helped, since the write may come just before that. So the second pool is what must wait.
-The Go client and the proxy now ask every group for `POOL.STRAYS` before they create a pool of addresses, and refuse while there are any. A lost value can never be reserved again, so an answer of none stays true. On real processes a value that was taken and never used held its range for 15 s.
+The Go client and the proxy now ask every group for `POOL.STRAYS` before they create a pool of addresses, and refuse while there are any. A lost value can never be reserved again, so an answer of none stays true, [unless a session comes back](a-recover-brings-back-a-stray.md). On real processes a value that was taken and never used held its range for 15 s.
 
 | option | why not |
 |---|---|

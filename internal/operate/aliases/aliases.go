@@ -44,10 +44,13 @@ type Repair struct {
 	Take []string
 	// Taken is told of each alias that is taken from a session because another carries it. Calls may be concurrent.
 	Taken func(alias, from, keeper string)
+	// Superseded is told of each alias that is taken from a session because another pool has its address. Calls may be concurrent.
+	Superseded func(alias, from, pool string)
 	// Progress is called after each small step. Calls may be concurrent.
 	Progress func()
 
 	suspect [keyspace.HashSlots]bool
+	strays  strayJudge
 
 	mu       sync.Mutex
 	contests map[Contest]bool
@@ -56,7 +59,7 @@ type Repair struct {
 // Run returns once every alias that has to do with those hash slots is on one session, and reserved for it,
 // apart from the contests that only the operator can decide. Every group must serve.
 func (r *Repair) Run(ctx context.Context) (undecided []Contest, _ error) {
-	r.contests = map[Contest]bool{}
+	r.contests, r.strays = map[Contest]bool{}, r.newStrayJudge(ctx)
 	if err := r.findContests(ctx); err != nil {
 		return nil, err
 	}
@@ -120,18 +123,13 @@ func (r *Repair) revokeNewToken(ctx context.Context, alias, key string) error {
 
 // write returns the text of a reply that is a string.
 func (r *Repair) write(ctx context.Context, words ...string) (string, error) {
-	var command [][]byte
-	for _, word := range words {
-		command = append(command, []byte(word))
-	}
-	reply, err := r.Client.Raw().Write(ctx, command)
+	reply, err := r.Client.Raw().Write(ctx, wordsOf(words...))
 	if err != nil {
 		return "", err
 	} else if reply[0] == '-' {
 		return "", fmt.Errorf("%s got %s", words[0], bytes.TrimSpace(reply[1:]))
 	}
-	_, text, _ := bytes.Cut(reply, []byte("\r\n"))
-	return string(bytes.TrimSpace(text)), nil
+	return string(textOf(reply)), nil
 }
 
 // eachSession visits one session at a time. A take-over that names no heir is a listing of several groups at once.
@@ -154,14 +152,14 @@ func (r *Repair) reserveAll(ctx context.Context) error {
 	err := r.eachSession(ctx, func(info client.Info) {
 		for _, alias := range info.Aliases {
 			if r.isSuspect(alias) || r.isSuspect(info.Key) {
-				steps.Go(func() error { return r.reserve(ctx, alias, info.Key) })
+				steps.Go(func() error { return r.repairAlias(ctx, alias, info.Key) })
 			}
 		}
 	})
 	// An alias that is passed on during a listing may go to a session that the listing has left behind.
 	if err == nil {
 		err = r.EachHeir(ctx, r.Suspect, func(h adminapi.Heir) {
-			steps.Go(func() error { return r.reserve(ctx, string(h.Alias), string(h.Key)) })
+			steps.Go(func() error { return r.repairAlias(ctx, string(h.Alias), string(h.Key)) })
 		})
 	}
 	return cmp.Or(steps.Wait(), err)

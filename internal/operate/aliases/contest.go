@@ -130,8 +130,13 @@ const retryWithin = 100 * time.Millisecond
 
 // take returns once the loser does not carry the alias, or its rival does not.
 func (r *Repair) take(ctx context.Context, c Contest, loser string, byOperator bool) error {
+	return untilUnspoilt(func() error { return r.tryToTake(ctx, c.Alias, loser, c.rivalOf(loser), byOperator) })
+}
+
+// untilUnspoilt repeats a compare-and-set for as long as other writes come in between.
+func untilUnspoilt(attempt func() error) error {
 	for {
-		err := r.tryToTake(ctx, c.Alias, loser, c.rivalOf(loser), byOperator)
+		err := attempt()
 		if !errors.Is(err, client.ErrConflict) && !errors.Is(err, client.ErrFenced) && !errors.Is(err, client.ErrNotFound) {
 			return err
 		}

@@ -135,6 +135,9 @@ func (j RepairJob) repairUnderLock(ctx context.Context, progress func()) (failur
 	repair.Taken = func(alias, from, keeper string) {
 		fmt.Fprintf(j.Out, "Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
 	}
+	repair.Superseded = func(alias, from, pool string) {
+		fmt.Fprintf(j.Out, "Session %q lost alias %q, whose address has passed to pool %q.\n", from, alias, pool)
+	}
 	repair.TokensAreVoid, err = now.RevokeTokens(ctx, repair.Suspect)
 	if err != nil {
 		return fmt.Errorf("revoking old tokens: %w", err)

@@ -26,9 +26,9 @@ func (c *Conn) beginRepair(call *resp.Call) {
 }
 
 // passIfRepairing lets the repair's op into a group that is closed, and in any group its update past an owner's fence, and its reservation past a pool's checks.
-// Its revocation spares no older token.
+// Its revocation spares no older token, and its read of a pool gets the definition.
 func (c *Conn) passIfRepairing(op *session.Op) {
-	if c.repairs && (op.Kind == session.Update || op.Kind == session.Revoke || op.Kind == session.Reserve && session.HasPoolMark(op.Key) || c.service.cfg.Backend.Sessions().AliasesAreClosed()) {
+	if c.repairs && (op.Kind == session.Update || op.Kind == session.Revoke || op.Kind == session.ReadPool || op.Kind == session.Reserve && session.HasPoolMark(op.Key) || c.service.cfg.Backend.Sessions().AliasesAreClosed()) {
 		op.Flags |= session.Repairs
 	}
 }

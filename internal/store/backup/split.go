@@ -34,7 +34,7 @@ type Split struct {
 	shared map[sharedKey]session.Item
 
 	keyspace keyspace.Map
-	keepers  map[string]place // which session keeps each contested alias
+	keepers  map[string]place // which session keeps each contested alias, and the strays that nobody does
 }
 
 // ClosedFor returns for how long after the backup was read a restored fleet with this window of IDs must not serve.
@@ -100,7 +100,7 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 	s := &Split{Backup: b, ID: b.ID, Shares: make([]Share, m.Groups()), keyspace: m, keepers: map[string]place{}}
 	s.shared = map[sharedKey]session.Item{}
 	var mu sync.Mutex // for s
-	aliases := new(aliasIndex)
+	aliases, pools := new(aliasIndex), newPoolCensus(len(b.Parts))
 	err := b.eachPart(ctx, func(ctx context.Context, i int) error {
 		shares, index := make([]Share, m.Groups()), 0
 		var consumers []string
@@ -121,7 +121,15 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 			}
 			index++
 			shares[m.OwnerOfKey(it.Key)].add(Share{Sessions: 1, Memory: it.Memory()})
+			if it.Type == session.Pool {
+				mu.Lock()
+				pools.addPool(it, i)
+				mu.Unlock()
+			}
 			for l := range it.Labels.All() {
+				if l.Kind == session.Alias {
+					pools.spans[i].Add(l.Name)
+				}
 				if l.Kind == session.Alias && aliases.add(l.Name, placeOf(i, index)) {
 					reservation := session.Item{Key: l.Name, Value: it.Key}
 					shares[m.OwnerOfKey(l.Name)].add(Share{Reservations: 1, Memory: reservation.Memory()})
@@ -150,6 +158,9 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 		return nil, err
 	}
 	s.decide(contests, keep)
+	if err := s.dropStrays(ctx, pools); err != nil {
+		return nil, err
+	}
 	slices.Sort(s.Consumers)
 	s.Consumers = slices.Compact(s.Consumers)
 	return s, nil

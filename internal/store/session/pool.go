@@ -26,7 +26,7 @@ const CheckedValuesLevel = EighthLevel
 const (
 	CreatePool   Kind = 55 // Key ID, Value from DefinePool. It succeeds, and changes nothing, if that very pool exists. See IfPresent
 	TakeFromPool Kind = 56 // Key ID Value (the session's key) -> as Resolve, with no Version if no value is free
-	ReadPool     Kind = 95 // Key -> Cursor (its size) N (how many are free)
+	ReadPool     Kind = 95 // Key -> Cursor (its size) N (how many are free) Value (its definition, only for a repair)
 )
 
 // NotKept is the status of a repeat whose first result cannot be put together again. It is never stored.
@@ -173,6 +173,9 @@ func (s *Store) readPool(op *Op, res *Result) Status {
 		res.Cursor = d.last - d.first + 1
 		res.N = int64(res.Cursor - s.reservations.tally.pools.reservedIn(s.valueOf(op.Key, d, 0)).between(d.first, d.last))
 	}
+	if status == OK && op.Flags&Repairs != 0 {
+		res.Value = d.appendTo(nil)
+	}
 	return status
 }
 
@@ -228,7 +231,11 @@ func (s *Store) isStrayValue(alias []byte) bool {
 		return keyspace.LookupOf(alias) == nil
 	}
 	_, d, status := s.findPool(poolOfStem(value.stem))
-	return status != OK || value.form != d.form || value.number < d.first || value.number > d.last
+	return status != OK || !d.has(value)
+}
+
+func (d definition) has(value pooled) bool {
+	return value.form == d.form && d.first <= value.number && value.number <= d.last
 }
 
 func (s *Store) endQuarantines(limit int) {

@@ -78,10 +78,14 @@ func replyTaken(e Encoder, res *session.Result, _ *Progress) {
 }
 
 func replyPoolInfo(e Encoder, res *session.Result, _ *Progress) {
-	if !e.poolFailed(res) {
-		e.Array(2)
-		e.Integer(int64(res.Cursor))
-		e.Integer(res.N)
+	if e.poolFailed(res) {
+		return
+	}
+	e.Array(2 + min(len(res.Value), 1))
+	e.Integer(int64(res.Cursor))
+	e.Integer(res.N)
+	if len(res.Value) > 0 {
+		e.Bulk(res.Value)
 	}
 }
 
