@@ -32,6 +32,6 @@ If two pools overlapped on purpose and one was deleted, a live session of that o
 If A's own group goes back to before the `DEL`, A returns too, and its addresses are no strays. The fleet is then in just the state of one whose program created A and B side by side, as it may for two private networks.
 There, taking the aliases would harm live sessions, and asking would hold up every recovery. So no rule that uses today's state can mend it.
 B's record would have to say that no other pool overlapped it when it was created. That needs an index of the pools in each group, a new answer from each at every creation, and a new form of record. It was not built.
-Pools that share a hash tag go back together, and so are safe.
+If B's creation is lost too, its live sessions keep their addresses, and a program that goes back to A can be given them again.
 
 **Test.** `backup.TestOpenBugAPoolThatComesBackSharesItsAddressesWithItsSuccessor`.
