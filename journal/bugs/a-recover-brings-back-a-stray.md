@@ -8,6 +8,7 @@ The session returned, and B's next take gave its address to a second one.
 **Cause.** Only `POOL.CREATE` looked for strays. The repair of aliases reserved the address again under A, and saw no contest, since B's alias for it is another. A `restore` did the same.
 
 **Fix.** One rule, in `session/successors.go`: a session that may have come back loses an address that its own pool no longer has, and another does. The command names it.
+From feature level 8 the repair gives the session B's alias in the same write, if no other session has that. For this a closed group lets a repair add an alias.
 
 | command | spares the session if |
 |---|---|
@@ -20,7 +21,8 @@ The repair decides before it reserves, so it can still be stopped and repeated. 
 |---|---|
 | the store refuses a repair's stray that has no reservation | it misses the case in which the pool's group has gone back too, and it takes addresses that no other pool wants |
 | make a contest of two sessions with one address | the second may come after the repair, as it did here |
-| give the returned session B's alias as well | a prefix of another length can stand for millions of aliases, and the program would never give them back |
+| only take the alias away | this was built first, and the tester's script still failed: the session's value names the address, and B gave that out. It remains for an address that B has given already, a prefix of another length, and a `restore` |
+| let the session keep A's alias beside B's | it would keep it even if it then lost B's in a contest |
 
 **Cost.** A repair that meets a pool's address scans each group once more, for the pools. `POOL.INFO` gives a repair the definition as a third element. A restore reads a part twice if that has strays.
 If two pools overlapped on purpose and one was deleted, a live session of that one can lose its alias where the table does not spare it.

@@ -47,3 +47,17 @@ Three more ways were worked out on paper. None was built.
 | refuse a renewal once the reservation is older than the sweeper's grace | the first token still works until the sweep, and a take, an `INHERIT` and an end can all fall within the grace. It only narrows the window |
 | refuse `INHERIT` of a value whose pool has a quarantine | the sessions' group cannot tell such a pool. To refuse it for every pool would break handovers that work today |
 | the heir's end leaves a mark that refuses the alias. A sweep that meets one releases whatever token that take has now, revokes that token, and clears the mark | it needs no longer token. But a release that ignores the token rests on the mark alone, so a mark that a `recover` or a move mislaid would give one value to two sessions, which is worse than this bug. It also holds up fixed addresses in pools with no quarantine, and is a new table in snapshots and parcels |
+
+## The likeliest way, built
+
+[The patch](../patches/a-token-names-its-take.diff) gives each token of a pool with a quarantine the number of its take. The session keeps that with the alias, and an `INHERIT` spends it.
+It has the longer token, a new kind of label, and the table in snapshots and parcels. It closes the plain case, and the other tests of the store pass. Its own tests show how it fails:
+
+| variant | failure |
+|---|---|
+| a spent take is never forgotten | 10,000 handovers left 10,000 entries after their values had been released. A pool of IPv6 prefixes never repeats a value, so the table grows for ever |
+| it is forgotten at the sweep's revocation | a renewal that overtakes the release gets the value, as before |
+| either | a restore makes each reservation afresh, with a greater number than its session has. That session's `INHERIT` then spends nothing that matters |
+
+To forget it an hour after the sweep was not built. That leaves the third failure, and the bug itself for a longer quarantine.
+The patch stays out, since it changes the form of tokens and of stored sessions, and still does not close the bug.

@@ -44,8 +44,9 @@ type Repair struct {
 	Take []string
 	// Taken is told of each alias that is taken from a session because another carries it. Calls may be concurrent.
 	Taken func(alias, from, keeper string)
-	// Superseded is told of each alias that is taken from a session because another pool has its address. Calls may be concurrent.
-	Superseded func(alias, from, pool string)
+	// Superseded is told of each alias that is taken from a session because another pool has its address,
+	// and of that pool's alias if the session has got it instead. Calls may be concurrent.
+	Superseded func(alias, from, pool, replacement string)
 	// Progress is called after each small step. Calls may be concurrent.
 	Progress func()
 

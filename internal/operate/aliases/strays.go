@@ -45,12 +45,29 @@ func (r *Repair) repairAlias(ctx context.Context, alias, key string) error {
 		if err != nil || !carries {
 			return err
 		}
-		err = r.rewrite(ctx, s, client.Unalias(alias))
+		replacement, err := r.supersede(ctx, s, alias, successor)
 		if err == nil {
-			r.Superseded(alias, key, successor)
+			r.Superseded(alias, key, successor, replacement)
 		}
 		return err
 	})
+}
+
+// supersede takes a stray from a session. If it can, it gives it the successor's alias in the same write, and returns that.
+// The session's value may well name the address, so it is best that nobody else gets it.
+func (r *Repair) supersede(ctx context.Context, s client.Session[[]byte], stray, successor string) (replacement string, _ error) {
+	pools, _ := r.strays.pools()
+	level, err := r.Client.Raw().FeatureLevel(ctx, []byte(s.Key))
+	if err != nil {
+		return "", err
+	}
+	if alias := string(pools.AliasIn(successor, []byte(stray))); alias != "" && level >= session.SuccessorsLevel {
+		err := r.rewrite(ctx, s, client.Unalias(stray), client.Alias(alias))
+		if !errors.Is(err, client.ErrAliasTaken) && !errors.Is(err, client.ErrFull) && !errors.Is(err, client.ErrRejected) {
+			return alias, err
+		}
+	}
+	return "", r.rewrite(ctx, s, client.Unalias(stray))
 }
 
 // successorOf returns the pool that has a stray's address, unless the fleet shows that the session never gave that up.

@@ -135,7 +135,11 @@ func (j RepairJob) repairUnderLock(ctx context.Context, progress func()) (failur
 	repair.Taken = func(alias, from, keeper string) {
 		fmt.Fprintf(j.Out, "Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
 	}
-	repair.Superseded = func(alias, from, pool string) {
+	repair.Superseded = func(alias, from, pool, replacement string) {
+		if replacement != "" {
+			fmt.Fprintf(j.Out, "Session %q has alias %q in place of %q, whose address has passed to pool %q.\n", from, replacement, alias, pool)
+			return
+		}
 		fmt.Fprintf(j.Out, "Session %q lost alias %q, whose address has passed to pool %q.\n", from, alias, pool)
 	}
 	repair.TokensAreVoid, err = now.RevokeTokens(ctx, repair.Suspect)

@@ -47,7 +47,7 @@ func (s *Store) admitsAliases(op *Op, carried Labels) Status {
 		}
 		passed := s.passing != nil && s.passing[localTo(op.Key, l.Name)]
 		switch {
-		case s.recoveries.closed:
+		case s.recoveries.closed && !s.repairsAliases(op):
 			return Revoked
 		case l.reserves() && s.level >= ReservingLevel:
 			if status := s.admitsReservation(op, l.Name); status != OK {

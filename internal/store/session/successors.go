@@ -3,10 +3,19 @@ package session
 import (
 	"maps"
 	"slices"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 // A new pool is created only while its range has no strays (strays.go). A recovery or a restore can bring back a session
 // that had ended by then, and with it a stray that the new pool knows nothing of. So both take such an alias from that session.
+
+// SuccessorsLevel is the feature level from which a repair can give it the new pool's alias instead, though its group is closed.
+const SuccessorsLevel = EighthLevel
+
+func (s *Store) repairsAliases(op *Op) bool {
+	return s.repairsPastFences(op) && s.level >= SuccessorsLevel
+}
 
 // AddressPools has the definitions of a fleet's pools of addresses, by name.
 type AddressPools map[string]definition
@@ -41,6 +50,16 @@ func (ps AddressPools) Successors(alias []byte) (names []string) {
 		}
 	}
 	return names
+}
+
+// AliasIn returns a successor's alias for a stray, or nil if its prefixes have another length.
+func (ps AddressPools) AliasIn(successor string, stray []byte) []byte {
+	value, _ := parsePooled(stray)
+	if !ps[successor].has(value) {
+		return nil
+	}
+	value.stem = keyspace.AppendPoolStem(nil, []byte(successor))
+	return value.appendAlias(nil)
 }
 
 // MayHaveLost reports whether there is a stray among the aliases that some spans have been given.
