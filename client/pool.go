@@ -65,6 +65,44 @@ func (r Raw) CheckRange(ctx context.Context, pool, first, last string) error {
 	})
 }
 
+// EachPool visits every pool, one at a time, and perhaps more than once. Only a client with [Options.RepairsAliases] gets
+// the definitions, and not from release 7. It calls progress after each page of keys.
+func (r Raw) EachPool(ctx context.Context, visit func(name, definition []byte), progress func()) error {
+	c := r.client
+	return c.inAllGroups(ctx, 1, func(ctx context.Context, a anchor) error {
+		for cursor, more := "0", true; more; more = cursor != "0" {
+			reply, err := c.doAnchored(ctx, harmless, "SESSION.SCAN", a.key, cursor, "COUNT", 1000, "TYPE", "pool")
+			page := fieldsOf(reply, &err)
+			cursor = page.text()
+			for names := page.array(); err == nil && names.more(); {
+				err = c.visitPool(ctx, names.text(), visit)
+			}
+			if err != nil {
+				return err
+			}
+			progress()
+		}
+		return nil
+	})
+}
+
+func (c *Client) visitPool(ctx context.Context, name string, visit func(name, definition []byte)) error {
+	reply, err := c.do(ctx, harmless, "POOL.INFO", name)
+	if errors.Is(err, ErrNotFound) || err != nil && strings.Contains(err.Error(), "WRONGTYPE") { // it has just been deleted
+		return nil
+	}
+	f := fieldsOf(reply, &err)
+	_, _ = f.number(), f.number()
+	var definition []byte
+	if f.more() {
+		definition = f.bytes()
+	}
+	if err == nil {
+		visit([]byte(name), definition)
+	}
+	return err
+}
+
 // Info returns how many values the pool has, and how many could be taken now. The error is ErrNotFound if there is no such pool.
 func (p Pool) Info(ctx context.Context) (size, free int64, _ error) {
 	reply, err := p.client.do(ctx, harmless, "POOL.INFO", p.name)

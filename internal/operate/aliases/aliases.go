@@ -124,13 +124,18 @@ func (r *Repair) revokeNewToken(ctx context.Context, alias, key string) error {
 
 // write returns the text of a reply that is a string.
 func (r *Repair) write(ctx context.Context, words ...string) (string, error) {
-	reply, err := r.Client.Raw().Write(ctx, wordsOf(words...))
+	var command [][]byte
+	for _, word := range words {
+		command = append(command, []byte(word))
+	}
+	reply, err := r.Client.Raw().Write(ctx, command)
 	if err != nil {
 		return "", err
 	} else if reply[0] == '-' {
 		return "", fmt.Errorf("%s got %s", words[0], bytes.TrimSpace(reply[1:]))
 	}
-	return string(textOf(reply)), nil
+	_, text, _ := bytes.Cut(reply, []byte("\r\n"))
+	return string(bytes.TrimSpace(text)), nil
 }
 
 // eachSession visits one session at a time. A take-over that names no heir is a listing of several groups at once.

@@ -2,7 +2,6 @@ package aliases
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"sync"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/serve/replies"
 	"example.com/muster/internal/store/session"
 )
 
@@ -85,85 +83,36 @@ func (r *Repair) successorOf(ctx context.Context, alias, key string) (pool strin
 		return "", err
 	}
 	if !doubts.MayHaveLostReservation(alias) {
-		reservation, err := elementsOf(r.Client.Raw().Read(ctx, wordsOf("ALIAS.GET", alias)))
-		if err != nil || len(reservation) > 0 {
+		if reserved, err := r.isReserved(ctx, alias); err != nil || reserved {
 			return "", err
 		}
 	}
 	return slices.Min(successors), nil
 }
 
-// listPools begins again after a move.
+// listPools returns none if a group does not say what its pools have. That is one of release 7, whose new pools wait for no strays either.
 func (r *Repair) listPools(ctx context.Context) (session.AddressPools, error) {
-	pools := session.AddressPools{}
-	for _, anchor := range r.Client.Raw().Anchors() {
-		if err := r.addPoolsOf(ctx, anchor, pools); errors.Is(err, client.ErrStaleAnchor) {
-			return r.listPools(ctx)
-		} else if errors.Is(err, errNoDefinitions) {
-			return nil, nil
-		} else if err != nil {
-			return nil, fmt.Errorf("listing the pools: %w", err)
-		}
+	var mu sync.Mutex
+	pools, isWhole := session.AddressPools{}, true
+	err := r.Client.Raw().EachPool(ctx, func(name, definition []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		pools.Add(name, definition)
+		isWhole = isWhole && definition != nil
+		r.Progress()
+	}, r.Progress)
+	if err != nil {
+		return nil, fmt.Errorf("listing the pools: %w", err)
+	} else if !isWhole {
+		return nil, nil
 	}
 	return pools, nil
 }
 
-func (r *Repair) addPoolsOf(ctx context.Context, anchor string, pools session.AddressPools) error {
-	raw := r.Client.Raw()
-	for cursor, more := "0", true; more; more = cursor != "0" {
-		page, err := elementsOf(raw.ReadGroup(ctx, wordsOf("SESSION.SCAN", anchor, cursor, "COUNT", "1000", "TYPE", "pool")))
-		if err != nil {
-			return err
-		} else if len(page) != 2 {
-			return errors.New("a page is malformed")
-		}
-		r.Progress()
-		cursor = string(textOf(page[0]))
-		for name := range replies.Elements(page[1]) {
-			if err := r.addPool(ctx, textOf(name), pools); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// errNoDefinitions comes from release 7. Its new pools wait for no strays either.
-var errNoDefinitions = errors.New("a group does not say what its pools have")
-
-func (r *Repair) addPool(ctx context.Context, name []byte, pools session.AddressPools) error {
-	defer r.Progress()
-	reply, err := r.Client.Raw().Read(ctx, [][]byte{[]byte("POOL.INFO"), name})
-	if bytes.HasPrefix(reply, []byte("-NOTFOUND")) || bytes.HasPrefix(reply, []byte("-WRONGTYPE")) { // it has just been deleted
-		return nil
-	}
-	fields, err := elementsOf(reply, err)
-	if err != nil || len(fields) < 3 {
-		return cmp.Or(err, errNoDefinitions)
-	}
-	pools.Add(name, textOf(fields[2]))
-	return nil
-}
-
-func elementsOf(reply []byte, err error) ([][]byte, error) {
+func (r *Repair) isReserved(ctx context.Context, alias string) (bool, error) {
+	reply, err := r.Client.Raw().Read(ctx, [][]byte{[]byte("ALIAS.GET"), []byte(alias)})
 	if err == nil && reply[0] == '-' {
-		err = errors.New(string(bytes.TrimSpace(reply[1:])))
+		err = fmt.Errorf("ALIAS.GET got %s", bytes.TrimSpace(reply[1:]))
 	}
-	if err != nil {
-		return nil, err
-	}
-	return slices.Collect(replies.Elements(reply)), nil
-}
-
-// textOf returns that of a whole reply which is a string.
-func textOf(reply []byte) []byte {
-	_, text, _ := bytes.Cut(reply, []byte("\r\n"))
-	return bytes.TrimSuffix(text, []byte("\r\n"))
-}
-
-func wordsOf(words ...string) (command [][]byte) {
-	for _, word := range words {
-		command = append(command, []byte(word))
-	}
-	return command
+	return bytes.HasPrefix(reply, []byte("*2")), err
 }
