@@ -88,7 +88,7 @@ func (r Raw) EachPool(ctx context.Context, visit func(name, definition []byte), 
 
 func (c *Client) visitPool(ctx context.Context, name string, visit func(name, definition []byte)) error {
 	reply, err := c.do(ctx, harmless, "POOL.INFO", name)
-	if errors.Is(err, ErrNotFound) || err != nil && strings.Contains(err.Error(), "WRONGTYPE") { // it has just been deleted
+	if errors.Is(err, ErrNotFound) || errors.Is(err, errWrongType) { // it has just been deleted
 		return nil
 	}
 	f := fieldsOf(reply, &err)
