@@ -61,3 +61,15 @@ It has the longer token, a new kind of label, and the table in snapshots and par
 
 To forget it an hour after the sweep was not built. That leaves the third failure, and the bug itself for a longer quarantine.
 The patch stays out, since it changes the form of tokens and of stored sessions, and still does not close the bug.
+
+## A way that works in the store
+
+Both failures come from naming the take. In [a second patch](../patches/a-token-names-its-quarantine.diff) the token has the length of the quarantine instead. The session keeps that with the alias, and so does its heir.
+When an heir gives the alias up, its group refuses it for that long. The pool's own quarantine begins later, so no honest take is refused, and the entry ends by itself.
+
+It passes all four tests of the first patch, with the table empty after the quarantine. So a fix is possible, and this is the one to finish. It stays out because it changes tokens and stored sessions, and these parts are missing:
+
+- the feature level of ops, parcels and backups that have the new label, and what a group below level 8 does with the longer token;
+- the length in the tokens of `ALIAS.SCAN`, and for an alias that a write adds with `RESERVE`;
+- an index by deadline, since every entry now walks the whole table, and a charge to `max_store_mib`;
+- any test of its snapshots, parcels or tokens, and any run on real processes.
