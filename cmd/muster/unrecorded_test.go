@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
@@ -154,15 +155,27 @@ func TestVotersThatNeverJoinedRememberTheForming(t *testing.T) {
 	afterTotalLoss(t, true, false).MustFail("formed only once", "form", "--new")
 }
 
-func TestFormAsksWhetherAFleetWithOldFilesIsNew(t *testing.T) {
-	f := afterTotalLoss(t, false, false)
+// backdate makes it seem that `muster init` ran over a day ago.
+func backdate(t *testing.T, f *rig.Fleet) {
 	path := filepath.Join(f.Config.Dir, "operator", "authority.pem")
 	authority, err := tls.LoadX509KeyPair(path, path)
 	must(t, err)
 	authority.Leaf.NotBefore = authority.Leaf.NotBefore.Add(-25 * time.Hour)
 	der, err := x509.CreateCertificate(rand.Reader, authority.Leaf, authority.Leaf, authority.Leaf.PublicKey, authority.PrivateKey)
 	must(t, err, os.WriteFile(f.Config.TrustPath(), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644))
+}
 
+func TestOpenBugUpFormsAFleetWithOldFilesUnasked(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 1})
+	backdate(t, f)
+	startDaemon(t, f, "up", "--dir", f.Config.Dir).await("Ready")
+	openbug.Shows(t, status(t, f).Groups[0].Era != 0, "up has formed a fleet for which form would have needed --new")
+}
+
+func TestFormAsksWhetherAFleetWithOldFilesIsNew(t *testing.T) {
+	f := afterTotalLoss(t, false, false)
+	backdate(t, f)
 	f.MustFail("--new", "form")
 	if g := status(t, f).Groups[0]; g.Era != 0 {
 		t.Fatalf("the group has been formed, and is %s", g.Health)

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,11 +17,39 @@ import (
 
 func TestOpenBugThreeFastClocksEndSessionsEarly(t *testing.T) {
 	showsOpenBug(t, "the date by which sessions expire is an hour ahead", func(w *World) bool {
-		five := atRestWithWitnesses(w, 2)
-		for _, p := range five[:3] {
-			p.clock.wall = time.Hour
+		return dateFollowsFastClocks(w, atRestWithWitnesses(w, 2)[:3])
+	})
+}
+
+func TestAFleetWhoseClocksAreAllAheadEndsSessionsEarly(t *testing.T) {
+	showsLimit(t, "the date by which sessions expire is an hour ahead", func(w *World) bool {
+		all := atRestWithWitnesses(w, 2)
+		for _, x := range w.Witnesses {
+			all = slices.Concat(all, x.Processes())
 		}
-		return w.Within(patience, func() bool { return five[0].voter.ExpiryDate().Sub(epoch.Add(w.now)) > time.Hour-second })
+		return dateFollowsFastClocks(w, all)
+	})
+}
+
+// dateFollowsFastClocks sets some clocks an hour ahead. The first is the leader's.
+func dateFollowsFastClocks(w *World, fast []*Process) bool {
+	for _, p := range fast {
+		p.clock.wall = time.Hour
+	}
+	return w.Within(patience, func() bool { return fast[0].voter.ExpiryDate().Sub(epoch.Add(w.now)) > time.Hour-second })
+}
+
+func TestOpenBugATTLStandsStillWhileVotersRunWithoutALeader(t *testing.T) {
+	showsOpenBug(t, "a session of 20 s outlives a minute that three voters' clocks have measured", func(w *World) bool {
+		five := atRestWithWitnesses(w, 2)
+		write := create(w, "session")
+		write.TTL = 20 * second
+		w.Do(write)
+		kill(five[3:]...)
+		w.Isolate(five[0])
+		w.Run(time.Minute)
+		w.Heal()
+		return w.Do(get("session")).Status == session.OK
 	})
 }
 
@@ -76,25 +105,35 @@ func TestOpenBugAMigrationOnRestoredDisksLosesWrites(t *testing.T) {
 	})
 }
 
-func TestOpenBugALossyRecoverUndoesDeletesAndBarsUnnoticed(t *testing.T) {
-	showsOpenBug(t, "a client reads a deleted session, and a barred owner writes", func(w *World) bool {
+func TestOpenBugALossyRecoverUndoesABar(t *testing.T) {
+	showsOpenBug(t, "a barred owner writes", func(w *World) bool {
 		five, owner := atRestWithWitnesses(w, 2), []byte("barred")
 		createAsOwner := func() session.Status {
 			return w.do(session.Op{Kind: session.Create, Key: []byte("its"), Owner: owner, ID: w.newID()}).Status
 		}
-		created := w.Do(create(w, "deleted"))
-		w.Run(second)
 		backups := backUpAll(five)
-		w.Do(session.Op{Kind: session.Delete, Key: []byte("deleted"), Fence: created.Fence})
 		w.Do(session.Op{Kind: session.FenceOwner, Fence: session.AnyAnchor, Key: owner})
 		w.Require("the owner is barred", createAsOwner() == session.Fenced)
 		loseAllSince(w, five, backups)
-		return w.Do(get("deleted")).Status == session.OK && createAsOwner() == session.OK
+		return createAsOwner() == session.OK
 	})
 }
 
-func TestOpenBugASalvageBringsBackADeletedSession(t *testing.T) {
-	showsOpenBug(t, "a session is back that was deleted after its hash slot had moved", func(w *World) bool {
+func TestALossyRecoverBringsBackADeletedSession(t *testing.T) {
+	showsLimit(t, "a client reads a deleted session", func(w *World) bool {
+		five := atRestWithWitnesses(w, 2)
+		created := w.Do(create(w, "deleted"))
+		w.Run(second)
+		backups := backUpAll(five)
+		deleted := w.Do(session.Op{Kind: session.Delete, Key: []byte("deleted"), Fence: created.Fence})
+		w.Require("it is deleted", deleted.Status == session.OK)
+		loseAllSince(w, five, backups)
+		return w.Do(get("deleted")).Status == session.OK
+	})
+}
+
+func TestASalvageBringsBackADeletedSession(t *testing.T) {
+	showsLimit(t, "a session is back that was deleted after its hash slot had moved", func(w *World) bool {
 		f := twoGroupsWithASession(w)
 		rollBackAcross(f, func() {
 			moveTo(f, 1)

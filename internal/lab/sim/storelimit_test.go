@@ -53,7 +53,6 @@ func TestVotersThatRestartKnowTheStoreLimitOfOneThatIsDown(t *testing.T) {
 		e = e.Restart()
 		seated(w, e)
 		w.Await("another keeps to its limit", func() bool { return a.voter.LeastStoreLimit(own) == lowered })
-		w.Run(3 * w.Timing.Progress)
 		e.Kill()
 		w.StoreLimit = 0
 		a = a.Restart()

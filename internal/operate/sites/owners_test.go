@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/rescue"
@@ -203,4 +204,15 @@ func TestAHostIsNotHeardWithoutItsDisksOfTheWitness(t *testing.T) {
 			wantError(t, l.checkAllHear(w, survey), c.want)
 		})
 	}
+}
+
+func TestOpenBugAHostIsHeardWithoutADiskThatNothingLists(t *testing.T) {
+	l, w, _, survey := besideHeirs(t)
+	l = l.lose("west")
+	slot := slices.IndexFunc(w.Slots, func(s Slot) bool { return s.Heir.In("east") })
+	home := &w.Slots[slot].Home
+	home.Activity, survey.Slots[slot] = Claiming, orders.PlanSlot{}
+	w.Slots[slot].Holder = *home
+	w.addDisks(admin.Process{Addr: home.Addr, Status: &adminapi.Status{}})
+	openbug.Shows(t, l.checkAllHear(w, survey) == nil, "the second zone is given up, though a witness's voter in the first runs without its disk")
 }
