@@ -67,7 +67,7 @@ and for [each series of runs](runs).
 - [pinning](pinning.md): Pinning formats and behaviour
 - [ports-for-tests](ports-for-tests.md): Ports for tests
 - [proofs-of-the-limits](proofs-of-the-limits.md): Why the limits cannot be removed
-- [proofs-that-await-a-reader](proofs-that-await-a-reader.md): Proofs that nobody else has checked yet
+- [proofs-that-were-read-again](proofs-that-were-read-again.md): Nine proofs that were read again
 - [real-sync](real-sync.md): Tying an acknowledgement to the real sync
 - [relinked-mutants](relinked-mutants.md): A mutant is linked without compiling its importers again
 - [shipped](shipped.md): Running the image and the unit

@@ -53,6 +53,10 @@ Test: `TestAProgramsOwnUndatedIDCountsAsNewAfterALossyRecover`.
 The surviving log ends with the first attempt. In one run that entry committed, and its client was answered. In the other it was overwritten, and the repeat failed. All later entries are lost in both, so the founder sees the same, and must keep the saved write of the first run.
 Test: `TestALossyRecoverVoidsTheFailureOfARepeat`.
 
+## A delete that a loss takes back
+
+In one run the lost entries had the delete, and in the other they did not. [The recovery finds the same in both](proofs-that-were-read-again.md#what-a-loss-takes-back), and must keep the session in the second.
+
 ## A witness wrongly named as dead
 
 In one run the witness is destroyed with three of the group's voters. In the other they are all cut off. The command and all that it can reach see the same in both, and must restart the group in the first.
@@ -82,11 +86,16 @@ Test: `TestTheLastLeaderOfALaterTrialLatchesAnHonestRestart`.
 ## A fleet of which nothing is left
 
 Such a fleet has the same bytes as a new one. Test: `TestAFleetOfWhichNothingIsLeftIsFormedAsNew`.
+The limit once also had `muster up`, which forms such a fleet on any day. A second reader (a model) found that the proof does not reach that. It shows that an order to form must be obeyed, and `up` has been given none. It could ask, or go by the files' age as `form` does. So that is a known issue.
 
 ## Slow clocks beside a dead voter
 
 In one run all five clocks are fast, a voter dies, and two followers' are corrected. In the other all five are right, a voter dies, and two followers' go slow. The leader sees the same in both, so a timer that is on time in the second is early in the first, and deletes a live session.
 So [the timer is late in both](bugs/a-dead-voters-clock-deleted-live-sessions.md). A second reader (a model) has checked that no rule within the group is on time in one and never early in the other.
+
+## Clocks that are all wrong, or all off
+
+A fleet whose clocks are all an hour ahead sees what a right one sees an hour later. One that was off for an hour sees [what it would after a reboot with such clocks](proofs-that-were-read-again.md#a-ttl-after-an-outage).
 
 ## Clocks that were ahead for minutes
 
@@ -126,6 +135,10 @@ A connection breaks after `watch`. go-redis 8 gives up, and later sends an unrel
 
 In one run a client has read `MOVED` for its first write, has made that write elsewhere, and sends a second. In the other it is still writing a pipeline of the two. The voter sees the same bytes, and in the second run must not apply the second write.
 So it [can never serve](bugs/a-pipeline-lost-its-order-when-its-hash-slot-arrived.md#why-the-connection-must-end) that hash slot on that connection, and what the library makes of a refusal or a closed connection is up to the library. Test: `TestAPipelineKeepsItsOrderWhenItsHashSlotArrives`.
+
+## A pipeline that is never read
+
+[Some pipeline passes any bound](proofs-that-were-read-again.md#a-pipeline-that-is-written-before-any-of-it-is-read) on memory and disk.
 
 ## Two pools of integers
 

@@ -5,7 +5,7 @@ We listed every failure that release 7's manual and journal admitted, and compar
 These are the rest. That first pass came from reading, and no failure was run again.
 
 A second pass [fixed one](bugs/writes-outran-the-feed-of-notices.md) in part, and found that a grow into a group whose record had missed a shrink [was fixed already](bugs/an-unfinished-shrink-holds-up-a-grow.md).
-It gave some twenty others an entry in the known issues, and a test that is expected to fail. It built no fix for those: most need a new rule or command, and nine [may be limits](proofs-that-await-a-reader.md).
+It gave some twenty others an entry in the known issues, and a test that is expected to fail. It built no fix for those: most need a new rule or command, and of nine that were thought to be limits, [parts of four are](proofs-that-were-read-again.md).
 Several of those tests show only the cause, and most run only in the simulator. What follows has no such test.
 
 | what is left | what it needs |

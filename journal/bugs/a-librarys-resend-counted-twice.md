@@ -106,3 +106,6 @@ In case 2 nobody dies: the reply arrives just after the library's timeout in R, 
 The fleet has received the same bytes at the same times, so it applies that, and the call counts twice. That is case 3. A client's address does not help, since the callers may be threads of one program.
 
 So each rule that ever serves that counter again leaves all three cases open, and can only make them rarer. The one whole remedy is to refuse such writes unless they have an ID, which takes them from every stock library.
+
+**Verdict of a second reader (a model): the claim is true, and the bug stays a known issue.** No rule was found that serves `INCR` without an ID and never counts twice. But the last sentence names a design that prevents the wrong result, and breaks none of the five promises.
+A fleet could refuse such writes by default, and let an operator or a connection accept the risk. Programs would lose plain `INCR` until they did, which is a cost. So the heading says too much.

@@ -72,6 +72,9 @@ Holding the process back was rejected: a seated stand-in would then not restart,
 
 **Test.** `TestAHostIsNotHeardWithoutItsDisksOfTheWitness`.
 
+**A second reader (a model) found that last case no limit,** so it is a known issue. The proof below needs a restart that promise 4 demands, and no promise demands this take-over. It could refuse any empty process in a place that has had a disk, or one of release 7, until an operator says that the disk is destroyed.
+The witness's roster or a note in the host's folder would show that, with no list of mounts. That was not built. Test: `TestOpenBugAHostIsHeardWithoutADiskThatNothingLists`.
+
 ## What is left
 A witness's disk that is restored, beside restored data disks, is [a limit](../../docs/limits.md#a-restored-witness-beside-a-zone-that-was-given-up). That tester checked this proof, and found it sound.
 

@@ -74,3 +74,6 @@ Another client writes `k` before Z. All are phpredis, and in the good run both f
 **Other replies were considered,** which would keep phpredis from reloading its map. It reloads because the new leader is listed as a replica, but without the replicas phpredis 5 crashes at a redirect. `ASK` would leave it with the old leader for ever. Neither was built.
 
 **What the proof allows** is a narrower window: A could fail the next unwatched transaction from that machine, once. Under load another worker would take that refusal, and the update would still be lost. So sound programs would get a null that they do not expect, and the bug would stay.
+
+**Verdict of a second reader (a model): the claim is true, and the bug stays a known issue.** The two runs do look the same, so some program that follows the manual must be refused. But its first way out is a fix: refuse `WATCH` to a nameless client in a fleet of several groups.
+That breaks none of the five promises, and is what Muster does to ioredis. It costs sound programs a line, and a cost is no proof while an update can be lost under the defaults.

@@ -4,3 +4,5 @@ The outside check demands that a repeat gets exactly the first reply. In `upgrad
 A group remembers the outcome, and the voter that answers words it. [The manual](../../docs/reference/commands.md) says that only an error's first word is fixed.
 
 The judge now turns release 7's two texts of `FENCED` into today's, and still compares whole replies. Any other difference is a breach as before. The kept record was judged again, and held.
+
+**Second reading** (another model): as strict. Only two texts are rewritten, both of `FENCED`, and they stay apart from each other.

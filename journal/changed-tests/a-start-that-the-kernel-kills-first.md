@@ -7,4 +7,6 @@ The test is now `TestOpenBugAVoterWithLessMemoryThanItsStoreSaysSoOnlyAsARule`, 
 **Second reading** (another model): that is true, and the test still fails without the watch. One that usually lost would pass.
 
 **It is strict again,** under its first name, now that the loader checks for room. So is its twin for a voter that is behind. Each allows one start, which must exit with 1 and say why.
-Their limit is now 256 MiB, since a voter [refuses to start under 192](../bugs/a-voter-started-in-too-little-memory.md). Their store has grown with it, from 250 MB to 340.
+Their limit is now 256 MiB, since a voter [refuses to start under that](../bugs/a-voter-started-in-too-little-memory.md). Their store has grown with it, from 250 MB to 340.
+
+**Third reading** (another model): both are as strict as the first test. The store exceeds the limit by a quarter, as it did, and they ask for more of the error's text.

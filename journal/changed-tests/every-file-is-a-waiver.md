@@ -4,4 +4,4 @@
 
 That flag is gone, and so are both tests, and the mutant that patched it. Without the flag, the second was the same run as `TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone`. That one is unchanged, but stricter, since the simulator no longer tells a voter that its file may be old.
 
-Nobody else has checked this yet.
+**Second reading** (another model): as strict for the voter, which now needs a quorum's word whatever its file says, so no file is left for the first test to tell apart. The test that is left has the same steps and assertions.

@@ -12,3 +12,5 @@ The three machines now do one of three things.
 | crash, and start | that every voter of both witnesses latches for that reason, and that no data voter is ready or gives a result meanwhile. One `recover --all --not-restored` must list no loss, and succeed at its first try. All voters must then be ready with no further command |
 
 No loss is excused in its record. Each of the two new ways was forced once, and passed.
+
+**Second reading** (another model): weaker for liveness after the crash, by just the proven limit, and stricter for safety, since the latch is now required. The judge applies the ban to each address, so it covers every group. Each way comes in only a third of the runs.

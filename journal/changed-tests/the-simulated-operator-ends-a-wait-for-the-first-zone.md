@@ -7,4 +7,6 @@ That is [the documented wait](../../docs/operate/two-zones.md#losing-one), which
 At the commit where the seed failed, it then passes by that `recover`.
 
 A tester (a model) read this change, and found it weaker for liveness: any unvouched voter excused the wait, whether or not the wait was necessary.
-So `needsUnvouched` now also requires that the witness has no vouched voter in the first zone, or that those and the group's sound disks there are fewer than three. Nobody else has read that yet.
+So `needsUnvouched` now also requires that the witness has no vouched voter in the first zone, or that those and the group's sound disks there are fewer than three.
+
+**Second reading** (another model): that is the rule of `HearsFirstZone`, worked out from the simulator's own disks, and not from the voter's verdict. So only the documented wait is excused.
