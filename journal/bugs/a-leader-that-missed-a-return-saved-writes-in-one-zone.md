@@ -65,3 +65,18 @@ And `CheckProtected` wants the leader's own files to be the latest, as `spec/wai
 A new leader whose file asks for no far voter now waits while three voters' files still do, in any number of zones. That lasts until they have fetched it.
 
 **Tests.** `TestALeaderThatMissedTheWestsReturnSavesNothingInTheEastAlone`, whose voters are now told nothing but that they have no far voters, and `TestALeaderThatIsFirstToNeedNoFarVoterGoesOnWithThem`, each with mutants.
+
+## The same mistake in a witness
+**Found by** reading, and then shown on real processes.
+
+A witness's leader said that there was no first zone to count on the word of its own file. Its host missed the `apply` that named the zones. Once its zone had been given up, it let one restored data disk found an era, which served an overwritten value. A file that still marks the first zone lost would do the same.
+
+**A wrong guess.** The first fix had it ask for the same waiver ([patch](../patches/a-witness-asks-for-a-waiver.diff)). That passed in the simulator, and failed on real processes: a waiver lasts for its term, and no command waits for a witness's leader to have the new file.
+
+**Fix.** A witness's follower whose file names a first zone says so in every reply. A leader whose own names none then says that it hears no voter there, unless a quorum that answers has no such file. A voter that has stopped leading refuses a Read in every fleet, and the asker repeats it.
+
+**Cost.** Two bytes in those replies, in two zones only. Automatic roll calls and new records wait while such a leader lacks that quorum.
+
+**What is left,** by reading. Voters of release 7 say nothing. And a leader with such a file does not mark an empty disk that it seats in the first zone as unvouched.
+
+**Tests.** `TestAWitnessLeaderWithAnOldFileDoesNotReviveAZoneThatWasGivenUp` and `TestAWitnessForgetsTheFirstZoneOnceAQuorumHas`, each with a mutant.

@@ -39,6 +39,12 @@ var givenUpMutants = []mutant{
 	{"a rebuilt disk never speaks for the first zone", "TestRebuiltDisksSpeakForTheFirstZoneOnceAGroupHasHadAReceipt", []edit{
 		{"protocol/voter/progress.go", "Vouched: l.mayVouch()", "Vouched: false"},
 	}},
+	{"a witness's leader has no first zone on its own file's word", "TestAWitnessLeaderWithAnOldFileDoesNotReviveAZoneThatWasGivenUp", []edit{
+		{"protocol/voter/firstzone.go", "if l.mayLackFirstZone() {", "if false {"},
+	}},
+	{"a dead voter's old file holds a witness back", "TestAWitnessForgetsTheFirstZoneOnceAQuorumHas", []edit{
+		{"protocol/voter/firstzone.go", " && !l.Roster.Shape().Commits(without)", ""},
+	}},
 	{"a witness counts voters that lack a Take", "TestAFounderWaitsUntilTheFirstZoneHasStoredItsTake", []edit{
 		{"protocol/voter/firstzone.go", "l.healthyVoters(seen)", "l.healthyVoters(min(seen, 0))"},
 	}},

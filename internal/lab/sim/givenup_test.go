@@ -12,6 +12,7 @@ import (
 
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
@@ -163,6 +164,56 @@ func TestRestoredDisksDoNotReviveAZoneThatWasGivenUp(t *testing.T) {
 		kill(restored...)
 		z.bootEast()
 		kept()
+	})
+}
+
+// Its file is from before the fleet had two zones, or from before the first returned.
+func TestAWitnessLeaderWithAnOldFileDoesNotReviveAZoneThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	play(t, scriptSeeds(), func(w *World) {
+		z := newTwoZones(w)
+		z.cutApart()
+		kept := z.giveUpWest()
+		era := z.Roster().Era
+		kill(z.east...)
+		for _, x := range z.Witnesses {
+			west := of(x.World, z.west)
+			x.Await("the west has a leader", func() bool { return leaderAmong(west...) != nil })
+			leaderAmong(west...).voter.SetPlaces(roster.Places{})
+		}
+		z.mendLink()
+		restored := z.east[0].RestartOn(z.old[0])
+		z.nobodyLeadsBefore(era, 20*second)
+		waitsBecause(z.World, restored, "first zone")
+		kill(restored)
+		z.bootEast()
+		kept()
+	})
+}
+
+func TestAWitnessForgetsTheFirstZoneOnceAQuorumHas(t *testing.T) {
+	t.Parallel()
+	play(t, scriptSeeds(), func(w *World) {
+		z := newTwoZones(w)
+		for _, x := range z.Witnesses {
+			west := of(x.World, z.west)
+			if leaderAmong(west...) == nil {
+				east := of(x.World, z.east)
+				pause(east...)
+				x.Await("the west has a leader", func() bool { return leaderAmong(west...) != nil })
+				resume(east...)
+			}
+		}
+		z.Run(2 * second)
+		kill(z.east[easternSlots:]...)
+		for _, p := range z.west[2:] {
+			p.voter.SetPlaces(roster.Places{})
+		}
+		era := z.Roster().Era
+		for i := range easternSlots {
+			restart(&z.east[i])
+		}
+		z.Await("the group restarts by itself", func() bool { return z.Leader() != nil && z.Leader().Status().Era > era })
 	})
 }
 

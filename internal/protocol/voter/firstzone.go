@@ -21,6 +21,9 @@ type ownersSighting struct {
 // stored each Take which the reply shows. So an operator who later gives the second zone up finds those in their logs.
 func (l *leader) countFirstZone(group int, reply *witness.Reply) {
 	if l.cfg.Places.InFirstZone == nil {
+		if l.mayLackFirstZone() {
+			reply.SetFirstZone(0)
+		}
 		return
 	}
 	seen := l.sightOwners(group, reply.Records)
@@ -31,6 +34,17 @@ func (l *leader) countFirstZone(group int, reply *witness.Reply) {
 		}
 	}
 	reply.SetFirstZone(voters)
+}
+
+// mayLackFirstZone reports whether some follower's file names one, and no quorum that answers is without. See waiver.go.
+func (l *leader) mayLackFirstZone() bool {
+	without := 0
+	for slot, seat := range l.Roster.Seats.All() {
+		if slot == l.me.Slot || l.namesNoZone[slot] && l.hears(seat.Voter) {
+			without++
+		}
+	}
+	return slices.Contains(l.namesFirstZone[:], true) && !l.Roster.Shape().Commits(without)
 }
 
 // admitsUnvouched reports whether a contest's claimant is to be marked so.

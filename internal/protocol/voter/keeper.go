@@ -163,7 +163,7 @@ func (c *recordCall) Done(*Request, *Refusal) {
 func (c *recordCall) countFirstZone() {
 	if l := c.voter.leader(); l != nil {
 		l.countFirstZone(c.group, &c.reply)
-	} else if c.voter.cfg.Places.InFirstZone != nil {
+	} else {
 		c.reply = witness.Reply{Number: c.reply.Number, Op: witness.Read, Status: witness.Unavailable}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 )
 
 // Any file that asks for no far voter may be older than one that does, since no change waits for a voter that is down.
@@ -56,4 +57,22 @@ func (l *leader) needsFarVoter() bool {
 		l.waiver.granted = l.Roster.Shape().Commits(agreed)
 	}
 	return !l.waiver.granted
+}
+
+// A witness's leader may have a file that is older than the one which names the first zone, and no command waits for it to have that.
+// So a follower whose file names one says so in each reply. A Read follows a quorum's replies, so their word is then fresh.
+
+func (n *node) tellOfFirstZone(to roster.Incarnation, body *message.Raft) {
+	if n.cfg.Places.InFirstZone == nil || !witness.Is(n.cfg.Group) {
+		return
+	}
+	if receiver, ok := n.Roster.Occupant(to); !ok || receiver.Level >= waiverLevel {
+		body.SetNamesFirstZone()
+	}
+}
+
+func (l *leader) hearOfFirstZone(sender roster.Incarnation, body *message.Raft) {
+	if names, told := body.NamesFirstZone(); told && body.Message.GetTerm() == l.term && l.Roster.Judge(sender) == roster.Seated {
+		l.namesFirstZone[sender.Slot], l.namesNoZone[sender.Slot] = names, !names
+	}
 }
