@@ -11,8 +11,7 @@
 **What stays.** Muster never deletes a log that it has set aside, since that may be the only copy of some writes. Deleting the oldest when the disk is full was rejected for the same reason.
 The remedy was to delete them by hand, but the image has no `rm`, so on Kubernetes there was none. `muster discard` now lists them, and deletes just that list once it is confirmed (`TestTheLogThatAReplaceSetsAsideIsDiscardedWhileItsVoterServes`). It leaves a folder whose memos a voter still reads.
 
-`restore` refuses a disk that has no room for the new copy, and [so does `replace`](replace-refused-a-disk-with-room.md#a-bound-that-holds).
-`recover` does not, on purpose. A group serves without one or two voters whose disks are full, and a voter that keeps its log's files needs no room for a copy. A refusal would keep such a group down. And no check at the time of a command can keep room for later checkpoints.
+`restore` refuses a disk that has no room for the new copy. `replace` [did for a while](replace-refused-a-disk-with-room.md), and `recover` does not. It knows only the sessions' size in memory, which can be several times their snapshot's, so it would keep a group down that could have served. And no check at the time of a command can keep room for later checkpoints.
 
 **Cost.** Such a pruning reads each older log once, in the background.
 

@@ -12,11 +12,8 @@
 
 **Tests.** `upkeep.TestReplaceTriesADiskThatIsSmallerThanTheStoreInMemory`. `upkeep.TestAReplacementNeedsRoomForItsGroupsSessions` is unchanged, and now covers the comparison in that error.
 
-## A bound that holds
+## A second refusal, also undone
 
-A leader's status now has `copy_bytes`: the size on disk of the last snapshot that it wrote, scaled down if the store has shrunk since. `replace` refuses a disk with less than that, before it gives an order.
-A replacement never keeps its old log, so it must write such a snapshot. It needs room for a second at its first checkpoint, which leaves the estimate a margin of two.
-
-The figure is zero, and nothing is refused, under a leader of release 7 or one that has kept its files and written no checkpoint since. It is too low for a store that has grown since its snapshot. Both cases are as before.
-
-**Tests.** `upkeep.TestReplaceRefusesADiskThatIsSmallerThanItsLeadersSnapshot` and `storage.TestTheRoomForACopyFollowsTheLastSnapshotAndAStateThatShrinks`.
+[This patch](../patches/replace-refuses-by-the-leaders-snapshot.diff) had `replace` refuse a disk with less room than the leader's last snapshot takes, scaled down if the store had shrunk.
+A tester (a model) showed that it refused a disk with room. That had 20 MiB free, for a copy of 38 MiB, and 161 MiB of spare files, which a voter deletes once it is ordered. It also reclaims drafts, and logs that another covers.
+So only the voter can tell how much room it will have, and only after the order. A wrong refusal keeps a voter out with no remedy, which is worse than a late error.

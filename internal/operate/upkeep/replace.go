@@ -59,11 +59,7 @@ func Replace(ctx context.Context, c *admin.Client, v fleet.Voter, addr string) (
 			return Seating{}, fmt.Errorf("%s has no majority to seat anyone: see `%s`", witness.GroupName(v.Group), c.RecoverCommand(v.Group))
 		case s.Role == voter.NoRole && time.Since(ordered) > reorderEvery:
 			if ordered.IsZero() {
-				g := c.Look(ctx, v.Group)[0]
-				if err := refuseFullDisk(g, addr, s.Usage); err != nil {
-					return Seating{}, err
-				}
-				cramped = checkRoomForCopy(g, addr, s.Usage)
+				cramped = checkRoomForCopy(c.Look(ctx, v.Group)[0], addr, s.Usage)
 			}
 			ordered = time.Now()
 			if err := c.Deliver(ctx, addr, orders.ReplaceOrder(c.Config.Name, v.Group, s.Self.Boot)); admin.Forbidden(err) {
@@ -75,18 +71,8 @@ func Replace(ctx context.Context, c *admin.Client, v fleet.Voter, addr string) (
 	return Seating{}, errors.Join(fmt.Errorf("%s is not seated yet (%s); the order stands while it runs: see `%s`", addr, last, c.StatusCommand(v.Group)), cramped)
 }
 
-// refuseFullDisk returns an error if a claimant's disk has less room than its leader's own snapshot takes.
-// The order would stand, and have it fill that disk again and again.
-func refuseFullDisk(g *admin.Group, addr string, disk adminapi.Usage) error {
-	if leader := g.Leader(); leader != nil && disk.DiskSize > 0 && disk.DiskFree < leader.Status.CopyBytes {
-		return fmt.Errorf("%s has %s of disk free, and a copy of %s takes %s, so no order was given. Free some room: `muster discard` lists the logs that have been set aside there",
-			addr, admin.Size(disk.DiskFree), witness.GroupName(g.Number), admin.Size(leader.Status.CopyBytes))
-	}
-	return nil
-}
-
 // checkRoomForCopy returns an error unless a claimant's disk can surely take its group's sessions. Its old log is set aside, and frees no room.
-// That may explain a failure, but is no reason to refuse: it goes by the size in memory, and the files are compressed.
+// That may explain a failure, but is no reason to refuse: the files are compressed, and only the size in memory is known.
 func checkRoomForCopy(g *admin.Group, addr string, disk adminapi.Usage) error {
 	if leader := g.Leader(); leader != nil && disk.DiskSize > 0 && disk.DiskFree < leader.Status.StoreBytes {
 		return fmt.Errorf("%s has %s of disk free, and a copy of %s takes up to %s. If that is too little, free some room: `muster discard` lists the logs that have been set aside there",

@@ -29,34 +29,19 @@ func TestAReplacementNeedsRoomForItsGroupsSessions(t *testing.T) {
 	}
 }
 
-// expectReplaceSays runs a replace whose claimant is never seated, and has the free room that edit returns.
-func expectReplaceSays(t *testing.T, edit func(*adminapi.Status) (diskFree int64), parts ...string) {
+func TestReplaceTriesADiskThatIsSmallerThanTheStoreInMemory(t *testing.T) {
 	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
 		f.Edit = func(s *adminapi.Status) bool {
-			free := edit(s)
 			if s.Slot == 4 {
-				s.Role, s.State, s.Usage = voter.NoRole, voter.Joining, adminapi.Usage{DiskSize: 1 << 30, DiskFree: free}
+				s.Role, s.State, s.Usage = voter.NoRole, voter.Joining, adminapi.Usage{DiskSize: 1 << 30, DiskFree: s.StoreBytes / 2}
 			}
 			return true
 		}
 		ctx, cancel := context.WithTimeout(f.T.Context(), time.Minute)
 		defer cancel()
 		_, err := Replace(ctx, m.Client, fleet.Voter{Slot: 4}, f.Config.Addr(0, 4))
-		for _, part := range parts {
-			if !strings.Contains(fmt.Sprint(err), part) {
-				f.T.Errorf("it should have said %q: %v", part, err)
-			}
+		if said := fmt.Sprint(err); !strings.Contains(said, "the order stands") || !strings.Contains(said, "of disk free") {
+			f.T.Errorf("it should have given the order, and then named the disk: %s", said)
 		}
 	})
-}
-
-func TestReplaceTriesADiskThatIsSmallerThanTheStoreInMemory(t *testing.T) {
-	expectReplaceSays(t, func(s *adminapi.Status) int64 { return s.StoreBytes / 2 }, "the order stands", "of disk free")
-}
-
-func TestReplaceRefusesADiskThatIsSmallerThanItsLeadersSnapshot(t *testing.T) {
-	expectReplaceSays(t, func(s *adminapi.Status) int64 {
-		s.CopyBytes = 12 << 20
-		return 11 << 20
-	}, "no order was given", "muster discard")
 }

@@ -153,7 +153,7 @@ func (r *Replica) Snapshot(segmentReplies uint64, audience session.Audience) (st
 func (r *Replica) WholeSnapshot(audience session.Audience) (storage.Snapshot, *session.View) {
 	view := r.Sessions.View()
 	view.Compress(audience, false)
-	return storage.Snapshot{At: r.Applied, Meta: binfmt.JSON(meta{&r.Roster, r.TailKey}), StateBytes: r.Sessions.Bytes(), Next: view.Next}, view
+	return storage.Snapshot{At: r.Applied, Meta: binfmt.JSON(meta{&r.Roster, r.TailKey}), Next: view.Next}, view
 }
 
 // RaftSnapshot describes the replica to Raft. The sessions travel separately.

@@ -29,7 +29,7 @@ func (o *Writer) Reset(s Snapshot, r Record) error {
 			return err
 		}
 		o.switchTo(out)
-		log := writtenLog{open: open, base: s.At.Index, last: s.At.Index, term: old.term, stateBytes: s.StateBytes, changes: old.changes + 1}
+		log := writtenLog{open: open, base: s.At.Index, last: s.At.Index, term: old.term, changes: old.changes + 1}
 		log.recordAppended(r)
 		log.replySegments, err = o.writeReplySegments(name.series, s, nil, true)
 		if err != nil {
@@ -115,24 +115,9 @@ func (o *Writer) Checkpoint(s Snapshot) error {
 		}
 		o.update(func(l *writtenLog) {
 			l.snapshot, l.replySegments, l.base, l.closed = snapshot, replySegments, s.At.Index, l.closed[covered:]
-			l.stateBytes = s.StateBytes
 		})
 		return o.keepSpares(obsolete, snapshot.end)
 	})
-}
-
-// CopyBytes estimates the least room that a snapshot of a state of some size would take, from the last that this Writer wrote.
-// It allows for a state that has shrunk since, and not for one that has grown. It is zero if there has been none. Any goroutine may call it.
-func (o *Writer) CopyBytes(stateBytes int64) int64 {
-	log := o.current()
-	if log.stateBytes == 0 {
-		return 0
-	}
-	written := log.snapshot.end
-	for _, segment := range log.replySegments {
-		written += segment.end
-	}
-	return int64(float64(written) * min(float64(stateBytes)/float64(log.stateBytes), 1))
 }
 
 // files lists a log's files, oldest first.

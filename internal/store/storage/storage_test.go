@@ -34,29 +34,6 @@ func TestOverwrittenEntriesStayDeadBehindASnapshot(t *testing.T) {
 	expect(t, d, model{term: 2, commit: 2, hasLog: true, base: at})
 }
 
-func TestTheRoomForACopyFollowsTheLastSnapshotAndAStateThatShrinks(t *testing.T) {
-	own, at := must(open(memfs.New(), "data", 1).Begin(nil)), storage.EntryID{Term: 1, Index: 1}
-	of := func(written int) storage.Snapshot {
-		chunk := make([]byte, written)
-		return storage.Snapshot{At: at, StateBytes: 10 * int64(written), Next: func([]byte) (next []byte) {
-			next, chunk = chunk, nil
-			return next
-		}}
-	}
-	expectRoom := func(state, about int64) {
-		t.Helper()
-		if room := own.CopyBytes(state); room < about || room > about*11/10 {
-			t.Errorf("a state of %d bytes needs %d, and not about %d", state, room, about)
-		}
-	}
-	expectRoom(1<<20, 0)
-	check(t, own.Reset(of(50_000), storage.Record{Term: 1}))
-	expectRoom(900_000, 50_000)
-	check(t, own.Checkpoint(of(100_000)))
-	expectRoom(1_000_000, 100_000)
-	expectRoom(200_000, 20_000)
-}
-
 func TestTermOutlivesTheRecordThatHeldIt(t *testing.T) {
 	d := open(memfs.New(), "data", 1)
 	own := must(d.Begin(nil))
