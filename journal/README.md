@@ -129,6 +129,7 @@ and for [each series of runs](runs).
 - [aliases-in-one-round](aliases-in-one-round.md): Creates with aliases, in fewer rounds
 - [aliases](aliases.md): Aliases: a second key, with no shared log
 - [cache-misses](cache-misses.md): The store touches its memory ahead of time
+- [checking-schemas-after-a-loss](checking-schemas-after-a-loss.md): Who checks a Nudsf schema after a loss
 - [events](events.md): Events of every kind, timers, and fencing an owner
 - [expiry-events](expiry-events.md): Expiry events
 - [hashes-and-lists](hashes-and-lists.md): Hashes and lists

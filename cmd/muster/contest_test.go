@@ -381,6 +381,19 @@ func TestARepairMarksTheSchemaOfANudsfRecordThatLosesItsUniqueValue(t *testing.T
 	}
 }
 
+// The recovered group may have brought back records from before the schema had a UNIQUE_KEY. They have no aliases to contest.
+func TestARepairHasEveryNudsfSchemaChecked(t *testing.T) {
+	f := newContestedFleet(t, 2, 0)
+	const schema = "udsf:realm/storage/meta-schemas/ue"
+	version, _, err := client.Bytes(f.dial()).Put(t.Context(), schema, []byte("kept"))
+	must(t, err)
+	out := f.repair("--group", "0")
+	marked, err := client.Bytes(f.dial()).Get(t.Context(), schema)
+	if err != nil || marked.Tags["unchecked"] == "" || marked.Tags["etag"] != fmt.Sprint(version) || string(marked.Value) != "kept" {
+		t.Errorf("[alias] the schema is %+v, with error %v, after:\n%s", marked, err, out)
+	}
+}
+
 func TestAServiceThatResumesARepairLogsNoSession(t *testing.T) {
 	f := newContestedFleet(t, 2, 1)
 	pod := startDaemon(t, f.Fleet, "page", "--dir", f.Config.Dir, "--resume-repairs", "--port", fmt.Sprint(rigtest.Ports(t, 1)))

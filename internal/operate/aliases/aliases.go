@@ -21,6 +21,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/udsfnames"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -156,6 +157,9 @@ func (r *Repair) reserveAll(ctx context.Context) error {
 	steps, ctx := errgroup.WithContext(ctx)
 	steps.SetLimit(atOnce)
 	err := r.eachSession(ctx, func(info client.Info) {
+		if len(r.Suspect) > 0 && udsfnames.IsSchema(info.Key) {
+			steps.Go(func() error { return r.markUnchecked(ctx, info.Key) })
+		}
 		for _, alias := range info.Aliases {
 			if r.isSuspect(alias) || r.isSuspect(info.Key) {
 				steps.Go(func() error { return r.repairAlias(ctx, alias, info.Key) })

@@ -1,8 +1,10 @@
 package aliases
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 
 	"example.com/muster/client"
@@ -24,4 +26,20 @@ func MarkContested(ctx context.Context, fleet *client.Client, loser client.Info,
 		}
 	}
 	return nil
+}
+
+// markUnchecked has the gateways check a Nudsf schema's items, since a loss may have left them and the schema from different times. Its ETag stays.
+func (r *Repair) markUnchecked(ctx context.Context, key string) error {
+	for {
+		s, err := client.Bytes(r.Client).Get(ctx, key)
+		if err == nil {
+			shown := cmp.Or(s.Tags[udsfnames.ETagTag], strconv.FormatInt(s.Version, 10))
+			err = r.rewrite(ctx, s, client.Tag(udsfnames.UncheckedTag, "true"), client.Tag(udsfnames.ETagTag, shown))
+		}
+		if errors.Is(err, client.ErrNotFound) {
+			return nil
+		} else if !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+	}
 }

@@ -119,6 +119,7 @@ func (r *restoreRun) empty(ctx context.Context, step rescue.RestoreStep) (rescue
 // load sends each of a step's groups its whole share, one piece at a time.
 func (r *restoreRun) load(ctx context.Context, step rescue.RestoreStep) (losses []backup.Loss, err error) {
 	sessions, _, _ := r.plan.Split.Totals()
+	r.plan.Split.Amend = markUnchecked
 	r.meter.Begin("loading", sessions, "session")
 	senders, ctx := errgroup.WithContext(ctx)
 	queues := map[int]chan []byte{}

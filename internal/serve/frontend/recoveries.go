@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/muster/internal/config/udsfnames"
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/serve/frontend/resp"
@@ -35,11 +36,12 @@ func (c *Conn) passIfRepairing(op *session.Op) {
 
 // repairHasRoom keeps a full group from holding up the repair, and so keeping another group closed.
 // To take an alias from a session or renew a reservation takes no room, and a reservation that was lost may use the overdraft.
+// The mark on a Nudsf schema takes a few bytes, once.
 func (c *Conn) repairHasRoom(op *session.Op) bool {
 	s := c.service
 	if c.repairs && op.Kind == session.Update {
 		was := s.cfg.Backend.Sessions().Peek(&session.Op{Kind: session.Get, Key: op.Key})
-		return was.Status == session.OK && bytes.Equal(was.Value, op.Value) && onlyDropsAliases(op.Labels)
+		return was.Status == session.OK && bytes.Equal(was.Value, op.Value) && (onlyDropsAliases(op.Labels) || udsfnames.IsSchema(string(op.Key)))
 	}
 	if !c.repairs || op.Kind != session.Reserve {
 		return false

@@ -47,8 +47,11 @@ func (s *storage) openChanges(ctx context.Context, reportGap bool) error {
 				s.skipOldGaps(ctx, subscribed)
 				err = s.copySettings(ctx)
 			}
-			if err == nil && reportGap {
+			if err == nil {
 				gap, err = s.hasSubscriptions(ctx)
+			}
+			if gap { // skipOldGaps may have hidden a loss from them
+				v.Gap = rand.Text()
 			}
 		}
 		if err != nil || v.State == open {
@@ -61,7 +64,7 @@ func (s *storage) openChanges(ctx context.Context, reportGap bool) error {
 		err = s.save(ctx, &stored)
 		if failedCondition(err) || err == nil && v.Opening {
 			continue
-		} else if gap {
+		} else if gap && reportGap {
 			s.reportLoss(outbox.Loss{Reason: missed, Count: 1, About: "a subscription was stored while the feed of changes was closed"})
 		}
 		return err
@@ -94,12 +97,13 @@ func (s *storage) skipOldGaps(ctx context.Context, feed string) {
 }
 
 // tidyChanges closes a feed that nobody needs, and opens one whose subscriber failed to.
+// Some groups have a feed that is closed if a loss has taken the settings back to before it was opened.
 func (s *storage) tidyChanges(ctx context.Context, stored client.Session[settings]) error {
 	needed, err := s.hasSubscriptions(ctx)
 	switch v := &stored.Value; {
 	case needed || v.Opening:
 		return s.openChanges(ctx, true)
-	case err != nil || v.State == closed:
+	case err != nil || v.State == closed && !s.changeFeed(v.Feed).someGroupHasIt(ctx):
 		return err
 	case v.State == open:
 		v.State = closing

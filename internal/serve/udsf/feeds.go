@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/muster/client"
@@ -52,6 +53,9 @@ func (f feed) follow(ctx context.Context) {
 				return err
 			}
 			notices, err := f.notices(ctx, events)
+			if err == nil && len(notices) > 0 && f.name != f.dueFeed().name {
+				err = f.checkPending(ctx, events[0])
+			}
 			if err != nil {
 				return err
 			}
@@ -112,6 +116,20 @@ func (f feed) mend(ctx context.Context) {
 	})
 }
 
+// someGroupHasIt leaves out the groups that do not answer.
+func (f feed) someGroupHasIt(ctx context.Context) bool {
+	raw := f.Fleet.Raw()
+	var found atomic.Bool
+	forEach(raw.Anchors(), func(anchor string) error {
+		version, err := raw.ReadGroup(ctx, [][]byte{[]byte("EVENTS.VERSION"), []byte(anchor), []byte(f.name)})
+		if err == nil && version[0] == ':' {
+			found.Store(true)
+		}
+		return err
+	})
+	return found.Load()
+}
+
 // mendFeeds gives the groups the consumers that a loss has taken, before any write can go unheard. It waits
 // only so long for a group that is down. What it leaves undone, run does later, and reports as a loss.
 func (s *storage) mendFeeds(ctx context.Context, v settings) {
@@ -136,6 +154,7 @@ func (s *storage) run(ctx context.Context) error {
 	defer stop()
 	followers.Go(func() { s.dueFeed().follow(ctx) })
 	followers.Go(func() { s.endSubscriptions(ctx) })
+	followers.Go(func() { s.checkSchemas(ctx) })
 	followers.Go(func() {
 		for sbi.Sleep(ctx, tidyEvery) {
 			if stored, err := s.settings(ctx); err == nil {

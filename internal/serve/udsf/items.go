@@ -85,8 +85,8 @@ func (it *item) shownVersion() int64 {
 
 // patchUnseen makes a change of the gateway's own to an item that is still as it was read. Its ETag
 // stays, and no subscriber is told. A caller's next write replaces all tags, and so ends that.
-func (s *storage) patchUnseen(ctx context.Context, it *item, change client.Option) (version int64, _ error) {
-	stamp, err := s.sessions.Patch(ctx, it.Key, 0, client.IfVersion(it.Version), change, client.Tag(etagTag, strconv.FormatInt(it.shownVersion(), 10)))
+func (s *storage) patchUnseen(ctx context.Context, it *item, changes ...client.Option) (version int64, _ error) {
+	stamp, err := s.sessions.Patch(ctx, it.Key, 0, append(changes, client.IfVersion(it.Version), client.Tag(etagTag, strconv.FormatInt(it.shownVersion(), 10)))...)
 	return stamp.Version, err
 }
 
@@ -111,7 +111,7 @@ func (k kind) get(q *request) error {
 const (
 	schemaTag  = udsfnames.SchemaTag // of a record or a timer
 	lastTag    = "last"              // when a timer fires for the last time
-	etagTag    = "etag"              // the version of the last write by a caller, if the gateway has made one since
+	etagTag    = udsfnames.ETagTag   // the version of the last write by a caller, if the gateway has made one since
 	watchesTag = "watches"           // after the storage's prefix: a lookup of subscriptions by record
 )
 

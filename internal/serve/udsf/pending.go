@@ -3,6 +3,7 @@ package udsf
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/replies"
+	"example.com/muster/internal/serve/udsf/outbox"
 	"example.com/muster/internal/serve/udsf/sbi"
 	"example.com/muster/internal/store/session"
 )
@@ -18,6 +20,7 @@ import (
 // A change of a record becomes notices some time after it was confirmed, by the subscriptions that are stored then. So a request that
 // changes what a subscription covers first waits for the pending changes which the old and the new filter would treat differently.
 // A change that comes later than that is concurrent with the request, and either filter may have it.
+// A gateway may still hold a page that another has acknowledged, so it checks that its page is pending after it has read the subscriptions.
 
 const (
 	// pendingRecheck is how often such a request asks whether the feed has gone on.
@@ -67,7 +70,7 @@ func (q *request) awaitJudged(differs func(event) bool) error {
 
 func (q *request) awaitPendingIn(f feed, anchor string, differs func(event) bool) error {
 	for {
-		page, err := q.peek(f, anchor, session.MaxPage)
+		page, err := f.peek(q.ctx, anchor, session.MaxPage)
 		if err != nil || page.isLast && !slices.ContainsFunc(page.events, differs) {
 			return err
 		}
@@ -75,7 +78,7 @@ func (q *request) awaitPendingIn(f feed, anchor string, differs func(event) bool
 			if !sbi.Sleep(q.ctx, pendingRecheck) {
 				return fmt.Errorf("%w: earlier changes have yet to be notified: %w", client.ErrUnavailable, q.ctx.Err())
 			}
-			first, err = q.peek(f, anchor, 1)
+			first, err = f.peek(q.ctx, anchor, 1)
 			if err != nil {
 				return err
 			}
@@ -86,16 +89,38 @@ func (q *request) awaitPendingIn(f feed, anchor string, differs func(event) bool
 	}
 }
 
-// A pendingPage is the oldest events of one group that no gateway has acknowledged. They have only their kinds, keys and versions.
+// A pendingPage is the oldest events of one group that no gateway has acknowledged. They have only their kinds, serials, keys and versions.
 type pendingPage struct {
 	events []event
 	cursor uint64 // which follows them
 	isLast bool
+	missed int64
+}
+
+var errPageIsPast = errors.New("the page that this gateway held has been handled by another, or has moved")
+
+// checkPending returns an error unless a page that begins with this event has yet to be acknowledged. A feed that overflows
+// loses its oldest events all the time, so there every page passes, or else none would ever be sent.
+func (f feed) checkPending(ctx context.Context, first event) error {
+	for {
+		anchors := f.Fleet.Raw().Anchors()
+		at := slices.IndexFunc(anchors, func(anchor string) bool { return f.Fleet.GroupOf(anchor) == f.Fleet.GroupOf(first.Key) })
+		if at < 0 {
+			return errPageIsPast
+		}
+		now, err := outbox.Call(ctx, func() (pendingPage, error) { return f.peek(ctx, anchors[at], 1) })
+		if errors.Is(err, client.ErrStaleAnchor) {
+			continue
+		} else if err != nil || now.missed > 0 || len(now.events) > 0 && now.events[0].Key == first.Key && now.events[0].Serial == first.Serial {
+			return err
+		}
+		return errPageIsPast
+	}
 }
 
 // peek acknowledges nothing. A group that lacks the feed has nothing pending.
-func (q *request) peek(f feed, anchor string, count int) (page pendingPage, _ error) {
-	reply, err := q.Fleet.Raw().ReadGroup(q.ctx, [][]byte{
+func (f feed) peek(ctx context.Context, anchor string, count int) (page pendingPage, _ error) {
+	reply, err := f.Fleet.Raw().ReadGroup(ctx, [][]byte{
 		[]byte("EVENTS.READ"), []byte(anchor), []byte(f.name), []byte("COUNT"), strconv.AppendInt(nil, int64(count), 10),
 	})
 	if err != nil || bytes.HasPrefix(reply, []byte("-NOTFOUND")) {
@@ -109,9 +134,11 @@ func (q *request) peek(f feed, anchor string, count int) (page pendingPage, _ er
 		description := slices.Collect(replies.Elements(fields[len(fields)-1]))
 		e := event{Kind: client.EventKind(textOf(fields[0]))}
 		e.Key = textOf(description[0])
+		_, e.Serial, _ = replies.Header(fields[1])
 		_, e.Version, _ = replies.Header(description[2])
 		page.events = append(page.events, e)
 	}
+	_, page.missed, _ = replies.Header(fields[1])
 	page.isLast = len(page.events) < count && len(reply) < surelyWholePage
 	page.cursor, err = strconv.ParseUint(textOf(fields[0]), 10, 64)
 	return page, err

@@ -2,6 +2,7 @@ package udsf
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
@@ -48,7 +49,7 @@ func (s *schema) addsUniqueKeyTo(other *schema) bool {
 
 // schema reads one that a gateway has checked and stored.
 func (it *item) schema() *schema {
-	s := &schema{contested: it.isContested()}
+	s := &schema{contested: it.marks() != nil}
 	_ = sbi.Unmarshal(it.Meta.Data, s)
 	return s
 }
@@ -66,10 +67,7 @@ func putSchema(q *request) error {
 		}
 	}
 	o, err := q.modify(schemas, func(old *item) (change, error) {
-		c, err := change{Record: record.New(q.stamp, q.body)}, q.check("schema", old.view())
-		if old.isContested() {
-			c.options = append(c.options, client.Tag(contestedTag, "true"))
-		}
+		c, err := change{Record: record.New(q.stamp, q.body), options: old.marks()}, q.check("schema", old.view())
 		if err == nil && old != nil && s.addsUniqueKeyTo(old.schema()) { // its users would have no aliases for that
 			err = q.checkSchemaUnused(old)
 		} else if err == nil && old == nil && s.addsUniqueKeyTo(new(schema)) {
@@ -82,26 +80,34 @@ func putSchema(q *request) error {
 
 // checkSurvivors is for a new schema. Items may have outlived an earlier one with its ID, and must hold the aliases that this one calls for.
 func (q *request) checkSurvivors(s *schema) error {
-	for user, err := range q.Fleet.List(q.ctx, client.Filter{Prefix: q.prefix, Where: client.Equal(schemaTag, s.ID)}) {
+	lack, err := q.findLackOfAlias(q.ctx, s)
+	if lack != "" {
+		return sbi.Problemf(http.StatusForbidden, "SCHEMA_IN_USE", "%s: delete it, or store it with no schema", lack)
+	}
+	return err
+}
+
+// findLackOfAlias describes an item that has one of a schema's unique values without its alias, or returns "".
+func (s *storage) findLackOfAlias(ctx context.Context, of *schema) (string, error) {
+	for user, err := range s.Fleet.List(ctx, client.Filter{Prefix: s.prefix, Where: client.Equal(schemaTag, of.ID)}) {
 		if err != nil {
-			return err
+			return "", err
 		}
 		k := records
-		if strings.HasPrefix(user.Key, q.prefix+timers.path) {
+		if strings.HasPrefix(user.Key, s.prefix+timers.path) {
 			k = timers
 		}
-		for _, tag := range s.Tags {
-			stored, _ := q.tagName(k, tag.Name)
+		for _, tag := range of.Tags {
+			stored, _ := s.tagName(k, tag.Name)
 			for _, value := range user.TagValues(stored) {
-				held := slices.Contains(user.TagValues(schemaTag), hasUniqueKeys) && slices.Contains(user.Aliases, q.uniqueAlias(k, s.ID, tag.Name, value))
+				held := slices.Contains(user.TagValues(schemaTag), hasUniqueKeys) && slices.Contains(user.Aliases, s.uniqueAlias(k, of.ID, tag.Name, value))
 				if tag.KeyType == uniqueKey && !held {
-					return sbi.Problemf(http.StatusForbidden, "SCHEMA_IN_USE",
-						"the %s %q has this schema, and its tag %q has not been kept unique: delete it, or store it with no schema", k.noun, idOf(user.Key), tag.Name)
+					return fmt.Sprintf("the %s %q has this schema, and its tag %q has not been kept unique", k.noun, idOf(user.Key), tag.Name), nil
 				}
 			}
 		}
 	}
-	return nil
+	return "", nil
 }
 
 // uniqueAlias is the one by which an item holds a value of a UNIQUE_KEY.
@@ -171,6 +177,7 @@ func (q *request) schemaFor(k kind, id string) (_ *schema, survivor *item, _ err
 	if err != nil {
 		return nil, nil, err
 	} else if stored != nil {
+		q.checkSoon(stored)
 		return stored.schema(), nil, nil
 	}
 	user, err := q.load(q.ctx, k, q.id)

@@ -130,8 +130,15 @@ func (s *storage) copySettings(ctx context.Context) error {
 	for _, key := range s.inEachGroup(copiesPath) {
 		copies[key] = client.Session[settings]{}
 	}
+	others := map[string]bool{}
 	for _, c := range found {
-		copies[c.Key] = c
+		copies[c.Key], others[c.Value.Feed] = c, true
+	}
+	delete(others, stored.Value.Feed)
+	for name := range others { // after a loss, a copy may be the last that names a feed which some groups have
+		if err := s.changeFeed(name).unsubscribe(ctx); err != nil {
+			return err
+		}
 	}
 	lasting, stage := stored.Value.lasting()
 	err = cmp.Or(forEach(slices.Collect(maps.Keys(copies)), func(key string) (err error) {

@@ -44,6 +44,8 @@ type storage struct {
 	changed chan struct{}
 	// ending has subscriptions whose expiry has passed. See ending.go.
 	ending chan []*item
+	// unchecked has the IDs of schemas that have been through a loss. See contested.go.
+	unchecked chan string
 	// paces has a *pace.Pace for each group.
 	paces sync.Map
 
@@ -63,7 +65,7 @@ func (g *Gateway) open(ctx context.Context, name string) (*storage, error) {
 	s := &storage{
 		Gateway: g, prefix: keyPrefix + name + "/", lookups: defaultLookups,
 		sessions: client.Bytes(g.Fleet), shared: client.JSON[settings](g.Fleet), changed: make(chan struct{}, 1),
-		ending: make(chan []*item, endingPages),
+		ending: make(chan []*item, endingPages), unchecked: make(chan string, 1),
 	}
 	s.realm, s.id, _ = strings.Cut(name, "/")
 	if g.Lookups != nil {

@@ -64,6 +64,9 @@ type outbox struct {
 
 func (d *distributor) addSession(it session.Item, at place) error {
 	it.Labels = d.withoutLostAliases(&it, at)
+	if d.Amend != nil {
+		d.Amend(&it)
+	}
 	for l := range it.Labels.All() {
 		if l.Kind == session.Alias {
 			if err := d.add(&session.Item{Kind: session.ReservationItem, Key: l.Name, Value: it.Key}); err != nil {

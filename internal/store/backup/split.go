@@ -30,6 +30,8 @@ type Split struct {
 	Undecided []Contest
 	// Consumers are the names of those that any group had.
 	Consumers []string
+	// Amend, if the caller sets it, may change each session that [Split.Distribute] is about to send. Calls may be concurrent.
+	Amend func(*session.Item)
 	// shared are the selections and fenced owners that any group had.
 	shared map[sharedKey]session.Item
 
