@@ -1,4 +1,4 @@
-# A paused Nudsf gateway told a new subscription of an earlier change
+# A paused Nudsf gateway told a new subscription of an earlier change (open in part)
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -11,8 +11,8 @@ To compare a number in the settings instead would make every page begin again wh
 
 **Cost.** One more read for each page that has notices.
 
-**What remains,** by reading. A page passes while its group reports missed events, since an overflowing feed would otherwise never send any. And the check looks only at the first event, so it misses later ones whose hash slots moved during the pause and were acknowledged elsewhere, while the rest of the page was not.
+**What remains.** A page passes while its group reports missed events, since an overflowing feed would otherwise never send any. And, by reading, the check looks only at the first event, so it misses later ones whose hash slots moved during the pause and were acknowledged elsewhere, while the rest of the page was not.
 
-**Test.** `udsf.TestAGatewayThatWakesWithAnOldPageTellsNoLaterSubscription`.
+**Test.** `udsf.TestAGatewayThatWakesWithAnOldPageTellsNoLaterSubscription`. `udsf.TestOpenBugAGatewayThatWakesAfterAnOverflowSendsItsOldPage` shows what remains.
 
 **What failed.** The first check named the group by the event's key. A plain key is a stale anchor once any hash slot has moved, so all notices stopped for good. `udsf.TestThePromisesHoldThroughFaults` showed it.

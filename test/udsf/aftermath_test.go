@@ -4,6 +4,7 @@ package udsf
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/udsfnames"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/serve/udsf/record"
@@ -113,8 +115,9 @@ func TestAForgottenFeedIsUnsubscribed(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatWakesWithAnOldPageTellsNoLaterSubscription(t *testing.T) {
-	paused, c := calmStage(t), newCallback(t)
+// wakeWithOldPage returns the first notice of a subscription that is made while a gateway is held up with a page. Another handles that page.
+func wakeWithOldPage(t *testing.T, f *rig.Fleet, beforeWaking func(*staged)) string {
+	paused, c := stage(t, f, client.Options{}), newCallback(t)
 	paused.must(201, "PUT records/other", mixed("{}"))
 	paused.must(201, "PUT subs-to-notify/keeper", subscriber(newCallback(t), paused.naming("other")))
 	holding, hold := context.WithCancel(t.Context())
@@ -130,10 +133,32 @@ func TestAGatewayThatWakesWithAnOldPageTellsNoLaterSubscription(t *testing.T) {
 	paused.must(201, "PUT records/1", mixed("{}", "v=old"))
 	<-holding.Done()
 
-	other := stage(t, calmFleet(), client.Options{})
+	other := stage(t, f, client.Options{})
 	other.must(201, "PUT subs-to-notify/late", subscriber(c, ""))
 	must(t, other.stop())
+	beforeWaking(paused)
 	wake()
 	paused.must(204, "PUT records/1", mixed("{}", "v=new"))
-	is(t, changes(c.await(1)[:1]), "map[1:[UPDATED:new]]")
+	return fmt.Sprint(changes(c.await(1)[:1]))
+}
+
+func TestAGatewayThatWakesWithAnOldPageTellsNoLaterSubscription(t *testing.T) {
+	t.Parallel()
+	freeConsumersAfter(t)
+	is(t, wakeWithOldPage(t, calmFleet(), func(*staged) {}), "map[1:[UPDATED:new]]")
+}
+
+func TestOpenBugAGatewayThatWakesAfterAnOverflowSendsItsOldPage(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	f.Boot()
+	first := wakeWithOldPage(t, f, func(g *staged) {
+		for range 80 { // 40 MiB, of which no notice can be made
+			value := make([]byte, 512<<10)
+			_, _ = rand.Read(value[8:])
+			_, _, err := client.Bytes(g.fleet).Put(t.Context(), g.key("records/ballast"), value)
+			must(t, err)
+		}
+	})
+	openbug.MayShow(t, first == "map[1:[CREATED:old]]", "a subscription hears of a change from before it was made: %s", first)
 }
