@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/muster/internal/store/keyspace"
@@ -53,16 +54,33 @@ func (r Raw) CheckRange(ctx context.Context, pool, first, last string) error {
 	if exists, err := numberOf(c.do(ctx, harmless, "EXISTS", pool)); err != nil || exists > 0 {
 		return err
 	}
-	return c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+	strays, err := r.Strays(ctx, pool, first, last)
+	if strays > 0 {
+		return fmt.Errorf("%w: %d addresses of this range are still reserved under a pool that has been changed or deleted: "+
+			"end their sessions, and try again a minute later", ErrRejected, strays)
+	}
+	return err
+}
+
+// Strays returns a group's count of the addresses in a range that are still reserved under another pool, which has lost them.
+// It is zero only if no group has any, or if there is an error.
+func (r Raw) Strays(ctx context.Context, pool, first, last string) (int64, error) {
+	c, errFound := r.client, errors.New("found")
+	var found atomic.Int64
+	err := c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
 		strays, err := numberOf(c.doAnchored(ctx, harmless, "POOL.STRAYS", a.key, pool, first, last))
 		if strays > 0 {
-			return fmt.Errorf("%w: %d addresses of this range are still reserved under a pool that has been changed or deleted: "+
-				"end their sessions, and try again a minute later", ErrRejected, strays)
+			found.Store(int64(strays))
+			return errFound
 		} else if err != nil && strings.Contains(err.Error(), "ERR unknown command") { // release 7
 			return nil
 		}
 		return err
 	})
+	if n := found.Load(); n > 0 {
+		return n, nil
+	}
+	return 0, err
 }
 
 // EachPool visits every pool, one at a time, and perhaps more than once. Only a client with [Options.RepairsAliases] gets

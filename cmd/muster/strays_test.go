@@ -30,23 +30,33 @@ func TestARepairTakesFromAReturnedSessionAnAddressThatHasPassedToAnotherPool(t *
 	}
 	create("old", "10.0.0.1")
 	create("older", "10.0.0.3")
+	create("oldest", "10.0.0.4")
+	create("last of its line", "10.0.0.5")
 	create("one twin", "10.0.0.2")
 	create("other twin", "10.0.0.2")
 	lost, kept := prefix+"old@pool:10.0.0.1", prefix+"one twin@pool:10.0.0.2"
-	stamp, err := client.Bytes(c).Create(ctx, f.ended, "smf", nil, client.Alias(lost), client.Alias(prefix+"older@pool:10.0.0.3"))
+	stamp, err := client.Bytes(c).Create(ctx, f.ended, "smf", nil, client.Alias(lost), client.Alias(prefix+"older@pool:10.0.0.3"),
+		client.Alias(prefix+"oldest@pool:10.0.0.4"), client.Alias(prefix+"last of its line@pool:10.0.0.5"))
 	must(t, err)
 	_, err = client.Bytes(c).Create(ctx, f.live, "smf", nil, client.Alias(kept))
 	must(t, err)
 	rollBack := f.snapshot(0)
 	_, err = client.Bytes(c).Delete(ctx, f.ended, stamp.Fence)
 	must(t, err)
-	_, err = c.Raw().Write(ctx, [][]byte{[]byte("DEL"), []byte(prefix + "old"), []byte(prefix + "older"), []byte(prefix + "one twin")})
-	must(t, err)
+	remove := func(pools ...string) {
+		for _, pool := range pools {
+			_, err := c.Raw().Write(ctx, [][]byte{[]byte("DEL"), []byte(prefix + pool)})
+			must(t, err)
+		}
+	}
+	remove("old", "older", "oldest", "last of its line", "one twin")
+	create("brief", "10.0.0.4")
 	create("new", "10.0.0.1")
 	create("newer", "10.0.0.3")
 	later, taken := prefix+"later", prefix+"new@pool:10.0.0.1"
-	_, err = client.Bytes(c).Create(ctx, later, "smf", nil, client.Alias(taken))
+	_, err = client.Bytes(c).Create(ctx, later, "smf", nil, client.Alias(taken), client.Alias(prefix+"brief@pool:10.0.0.4"))
 	must(t, err)
+	remove("brief")
 	must(t, c.Close())
 	f.Await("a rollback would be noticed", func() error { return health.AwaitNoted(ctx, admin.NewClient(f.Config), 0) })
 	rollBack()
@@ -54,8 +64,12 @@ func TestARepairTakesFromAReturnedSessionAnAddressThatHasPassedToAnotherPool(t *
 	f.recoverWithoutRepair(0)
 	out := f.repair("--group", "0")
 	sessions := client.Bytes(f.dial())
-	for key, want := range map[string][]string{f.ended: {prefix + "newer@pool:10.0.0.3"}, f.live: {kept}, later: {taken}} {
-		if s, err := sessions.Get(ctx, key); err != nil || !slices.Equal(s.Aliases, want) {
+	for key, want := range map[string][]string{
+		f.ended: {prefix + "last of its line@pool:10.0.0.5", prefix + "newer@pool:10.0.0.3"},
+		f.live:  {kept},
+		later:   {prefix + "brief@pool:10.0.0.4", taken},
+	} {
+		if s, err := sessions.Get(ctx, key); err != nil || !slices.Equal(slices.Sorted(slices.Values(s.Aliases)), want) {
 			t.Errorf("[alias] %s has %q, with error %v, after:\n%s", key, s.Aliases, err, out)
 		}
 	}

@@ -29,11 +29,18 @@ If two pools overlapped on purpose and one was deleted, a live session of that o
 
 **Tests.** `TestARepairTakesFromAReturnedSessionAnAddressThatHasPassedToAnotherPool` in `cmd/muster`, and `backup.TestARestoreTakesAnAddressThatHasPassedToAPoolWhichWasCutLater`.
 
+## The successor has lost the address too
+
+A second tester (a model) let B give the address out, and then narrowed B. No present pool had the address, so both sessions kept it.
+The repair now asks every group for that one address with `POOL.STRAYS`, and takes the alias if another pool still reserves it. That costs a read in each group, for each stray in doubt that has no successor. The repair's test has this case too, and a stray that nobody else has.
+
 ## What is left
+
+A `restore` does not make that check. There it takes two changes of pools between the cuts of one backup, or a backup of a fleet that awaited its repair. The repair misses it too if the loss took the other session's reservation, and spared the session.
 
 If A's own group goes back to before the `DEL`, A returns too, and its addresses are no strays. The fleet is then in just the state of one whose program created A and B side by side, as it may for two private networks.
 There, taking the aliases would harm live sessions, and asking would hold up every recovery. So no rule that uses today's state can mend it.
 B's record would have to say that no other pool overlapped it when it was created. That needs an index of the pools in each group, a new answer from each at every creation, and a new form of record. It was not built.
 If B's creation is lost too, its live sessions keep their addresses, and a program that goes back to A can be given them again.
 
-**Test.** `backup.TestOpenBugAPoolThatComesBackSharesItsAddressesWithItsSuccessor`.
+**Tests.** `backup.TestOpenBugAPoolThatComesBackSharesItsAddressesWithItsSuccessor` and `backup.TestOpenBugARestoreKeepsTheStraysOfTwoPoolsWithOneAddress`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync"
 
@@ -19,24 +20,47 @@ import (
 type strayJudge struct {
 	pools  func() (session.AddressPools, error)
 	doubts func() (Doubts, error)
+	// turns keep two returned sessions from each finding their address free.
+	turns *[addressTurns]sync.Mutex
 }
+
+const addressTurns = 1024
 
 func (r *Repair) newStrayJudge(ctx context.Context) strayJudge {
 	return strayJudge{
 		pools:  sync.OnceValues(func() (session.AddressPools, error) { return r.listPools(ctx) }),
 		doubts: sync.OnceValues(func() (Doubts, error) { return r.Doubts(ctx) }),
+		turns:  new([addressTurns]sync.Mutex),
 	}
 }
 
 // repairAlias reserves an alias for a session, or else takes it away because its address has passed to another pool.
 // It decides before it reserves, since a reservation would tell a repeated repair that the session had never given the alias up.
 func (r *Repair) repairAlias(ctx context.Context, alias, key string) error {
-	successor, err := r.successorOf(ctx, alias, key)
+	pool, address, err := r.strayInDoubt(ctx, alias, key)
 	if err != nil {
 		return err
-	} else if successor == "" {
+	} else if pool == "" {
 		return r.reserve(ctx, alias, key)
 	}
+	pools, _ := r.strays.pools()
+	if successors := pools.Successors([]byte(alias)); len(successors) > 0 {
+		return r.takeStray(ctx, alias, key, slices.Min(successors))
+	}
+	// The other pool may have lost the address in its turn, after it gave that out.
+	turn := &r.strays.turns[crc32.ChecksumIEEE([]byte(address))%addressTurns]
+	turn.Lock()
+	defer turn.Unlock()
+	if others, err := r.Client.Raw().Strays(ctx, pool, address, address); err != nil {
+		return err
+	} else if others > 0 {
+		return r.takeStray(ctx, alias, key, "")
+	}
+	return r.reserve(ctx, alias, key)
+}
+
+// takeStray has an empty successor if no pool has the address now.
+func (r *Repair) takeStray(ctx context.Context, alias, key, successor string) error {
 	defer r.Progress()
 	return untilUnspoilt(func() error {
 		s, carries, err := r.carrier(ctx, alias, key)
@@ -68,26 +92,26 @@ func (r *Repair) supersede(ctx context.Context, s client.Session[[]byte], stray,
 	return "", r.rewrite(ctx, s, client.Unalias(stray))
 }
 
-// successorOf returns the pool that has a stray's address, unless the fleet shows that the session never gave that up.
-func (r *Repair) successorOf(ctx context.Context, alias, key string) (pool string, _ error) {
+// strayInDoubt returns a stray's pool and address, unless the fleet shows that the session never gave that up.
+func (r *Repair) strayInDoubt(ctx context.Context, alias, key string) (pool, address string, _ error) {
 	if !session.IsAddress([]byte(alias)) {
-		return "", nil
+		return "", "", nil
 	}
 	pools, err := r.strays.pools()
-	successors := pools.Successors([]byte(alias))
-	if err != nil || len(successors) == 0 {
-		return "", err
+	pool, address, isStray := pools.Stray([]byte(alias))
+	if err != nil || pools == nil || !isStray {
+		return "", "", err
 	}
 	doubts, err := r.strays.doubts()
 	if err != nil || !doubts.MayHaveComeBack(key) {
-		return "", err
+		return "", "", err
 	}
 	if !doubts.MayHaveLostReservation(alias) {
 		if reserved, err := r.isReserved(ctx, alias); err != nil || reserved {
-			return "", err
+			return "", "", err
 		}
 	}
-	return slices.Min(successors), nil
+	return pool, address, nil
 }
 
 // listPools returns none if a group does not say what its pools have. That is one of release 7, whose new pools wait for no strays either.

@@ -136,11 +136,14 @@ func (j RepairJob) repairUnderLock(ctx context.Context, progress func()) (failur
 		fmt.Fprintf(j.Out, "Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
 	}
 	repair.Superseded = func(alias, from, pool, replacement string) {
-		if replacement != "" {
+		switch {
+		case replacement != "":
 			fmt.Fprintf(j.Out, "Session %q has alias %q in place of %q, whose address has passed to pool %q.\n", from, replacement, alias, pool)
-			return
+		case pool != "":
+			fmt.Fprintf(j.Out, "Session %q lost alias %q, whose address has passed to pool %q.\n", from, alias, pool)
+		default:
+			fmt.Fprintf(j.Out, "Session %q lost alias %q, whose address is reserved under another pool.\n", from, alias)
 		}
-		fmt.Fprintf(j.Out, "Session %q lost alias %q, whose address has passed to pool %q.\n", from, alias, pool)
 	}
 	repair.TokensAreVoid, err = now.RevokeTokens(ctx, repair.Suspect)
 	if err != nil {

@@ -36,3 +36,9 @@ func TestOpenBugAPoolThatComesBackSharesItsAddressesWithItsSuccessor(t *testing.
 	_, losses := deal(t, b, 2)
 	openbug.Shows(t, len(losses) == 0, "two sessions keep 10.0.0.1")
 }
+
+func TestOpenBugARestoreKeepsTheStraysOfTwoPoolsWithOneAddress(t *testing.T) {
+	b := write(t, []int{0, 1}, nil, sessionWith("b", "{b}old@pool:10.0.0.1"), sessionWith("a", "{a}new@pool:10.0.0.1"))
+	_, losses := deal(t, b, 2)
+	openbug.Shows(t, len(losses) == 0, "two sessions keep 10.0.0.1")
+}

@@ -38,6 +38,15 @@ func (ps AddressPools) hasLost(value pooled) bool {
 	return value.form.family != integers && !(exists && d.has(value))
 }
 
+// Stray returns the pool and the address that an alias names, if that pool no longer has it.
+func (ps AddressPools) Stray(alias []byte) (pool, address string, ok bool) {
+	value, ok := parsePooled(alias)
+	if !ok || !ps.hasLost(value) {
+		return "", "", false
+	}
+	return string(poolOfStem(value.stem)), string(value.form.appendValue(nil, value.number)), true
+}
+
 // Successors returns the pools that would give out a stray's address under another alias. Any other alias has none.
 func (ps AddressPools) Successors(alias []byte) (names []string) {
 	value, ok := parsePooled(alias)
