@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
@@ -91,9 +92,26 @@ func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
 			kept = append(kept, c)
 		} else if c.Op.Kind.Writes() && (slices.ContainsFunc(r.history, holdsIt) || inFoundersLog() || r.mayHaveAdopted(c.Op.ID)) {
 			kept = append(kept, &Call{Op: c.Op, began: c.began, toldFence: c.Fence, toldVersion: c.Version})
+		} else if c.Op.Kind == session.Get && c.Status == session.OK {
+			kept = append(kept, glimpsesOf(c, calls)...)
 		}
 	}
 	return kept
+}
+
+// glimpsesOf returns what a read that has been given up may show of the writes that were never answered. The fence
+// is apart from the version, since the write that gave the session its owner may have survived the one that gave it its value.
+func glimpsesOf(read *Call, calls []*Call) (glimpses []*Call) {
+	for _, c := range calls {
+		if c.Answered && c.Status == session.OK && c.Version == read.Version && c.Fence == read.Fence && c != read &&
+			(c.Op.Kind.Writes() || c.began < read.began) {
+			return nil // that call has told the same
+		}
+	}
+	return []*Call{
+		{Op: read.Op, began: read.began, Owner: read.Owner, toldFence: read.Fence},
+		{Op: read.Op, began: read.began, Owner: read.Owner, Value: read.Value, toldFence: read.Fence, toldVersion: read.Version},
+	}
 }
 
 // mayHaveAdopted reports whether a write was once sent at an index that a founder has filled from the records' tails, which are encrypted.

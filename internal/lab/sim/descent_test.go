@@ -35,6 +35,34 @@ func TestTheClientsAreStillJudgedAfterALossyRecover(t *testing.T) {
 	})
 }
 
+// A create is saved, but its reply is lost. Only a read tells its fence, and a recover then gives up what that read reflected.
+func TestAFenceHoldsThatOnlyAGivenUpReadHasTold(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Be(DataGroup)
+		w.clients.leader, _, _, _, _ = w.Form()
+		five, created := w.Processes(), &Call{Op: w.nextWrite(0), began: w.now}
+		w.clients.calls[0] = append(w.clients.calls[0], created)
+		w.Do(created.Op)
+		w.Run(second)
+		backups := backUpAll(five)
+		for range 5 { // more than a record's tail keeps
+			w.AwaitWrite()
+			w.Run(second)
+		}
+		w.readBack(0)
+		restartAllOn(five, backups)
+		allLatched(w, five)
+		recoverGroup(w, five[0])
+
+		id := w.newID()
+		update := &Call{Op: session.Op{Kind: session.Update, Key: keyName(0), ID: id, Value: id, Fence: w.clients.latest[0].Fence}, began: w.now}
+		w.clients.calls[0] = append(w.clients.calls[0], update)
+		w.answer(0, update, new(w.do(update.Op)))
+		w.Require("the fence holds", update.Status == session.OK)
+		w.checkHistory()
+	})
+}
+
 func TestAFleetsClientsAreStillJudgedAfterADisaster(t *testing.T) {
 	play(t, scriptSeeds(), func(w *World) {
 		f := NewFleet(w, 2, 2)

@@ -34,6 +34,9 @@ type Call struct {
 func (c *Call) String() string {
 	asked := fmt.Sprintf("%v..%v kind %d %s value %q fence %d if %d owner %q ttl %v id %s", c.began, c.ended,
 		c.Op.Kind, c.Op.Key, c.Op.Value, c.Op.Fence, c.Op.IfVersion, c.Op.IfOwner, c.Op.TTL, c.Op.ID)
+	if c.isGlimpse() {
+		return fmt.Sprintf("%s -> given up: owner %q value %q version %d fence %d", asked, c.Owner, c.Value, c.toldVersion, c.toldFence)
+	}
 	if !c.Answered {
 		return asked + " -> no answer"
 	}
@@ -55,6 +58,9 @@ type model struct {
 
 // step reports whether c could have happened next, and what would follow.
 func (m model) step(c *Call) (bool, model) {
+	if c.isGlimpse() {
+		return m.glimpse(c)
+	}
 	creates := c.Op.Kind == session.Create
 	gone := creates && c.Status == session.OK || c.Status == session.NotFound
 	if gone && m.deadline != 0 && c.ended >= m.deadline {
@@ -100,6 +106,23 @@ func (m model) read(c *Call) (bool, model) {
 	return timely && c.Value == m.value && c.Owner == m.owner && c.Version == m.version && c.Fence == m.fence, m
 }
 
+// isGlimpse reports whether c is what remains of a read whose answer a plan has given up. It need not be explained.
+// But its client may quote what it saw, which may be the stamp of a write that has survived and was never answered.
+func (c *Call) isGlimpse() bool { return c.Op.Kind == session.Get && !c.Answered }
+
+// glimpse gives the session a stamp that nobody else was told. Owners and values are unique, so they name the write.
+func (m model) glimpse(c *Call) (bool, model) {
+	switch {
+	case !m.exists || c.Owner != m.owner:
+		return false, m
+	case c.Version == 0 && m.fence == 0 && c.Fence > m.highest:
+		m.fence = c.Fence
+	case c.Version > m.highest && m.version == 0 && c.Fence == m.fence && c.Value == m.value:
+		m.version, m.highest = c.Version, c.Version
+	}
+	return true, m
+}
+
 func (m model) write(c *Call) (bool, model) {
 	kind := c.Op.Kind
 	newOwner := kind == session.Create || kind == session.Handover
@@ -128,7 +151,7 @@ func linearizable(calls []*Call) bool {
 	for _, c := range calls {
 		if !c.Answered {
 			*c = Call{
-				Op: c.Op, Fence: c.toldFence, Version: c.toldVersion, toldFence: c.toldFence, toldVersion: c.toldVersion,
+				Op: c.Op, Owner: c.Owner, Value: c.Value, Fence: c.toldFence, Version: c.toldVersion, toldFence: c.toldFence, toldVersion: c.toldVersion,
 				began: c.began, ended: math.MaxInt64, // last of all is as good as never
 			}
 		}

@@ -114,6 +114,21 @@ func TestAnUnansweredWritesTTLCountsFromNoEarlierThanTheWriteThatItFollows(t *te
 	}
 }
 
+func TestAGivenUpReadExplainsOnlyTheStampThatItSawOfAnUnansweredWrite(t *testing.T) {
+	history := func(seen string, fence, version uint64) []*Call {
+		read := &Call{Op: session.Op{Kind: session.Get}, Answered: true, Owner: seen, Value: seen, Fence: 5, Version: 5, began: 10}
+		return append(glimpsesOf(read, nil),
+			&Call{Op: session.Op{Kind: session.Create, Owner: []byte("a"), Value: []byte("a")}},
+			&Call{Op: session.Op{Kind: session.Update, Fence: fence, IfVersion: version}, Answered: true, Version: 9, Fence: fence, began: 20, ended: 21})
+	}
+	if !linearizable(history("a", 5, 0)) || !linearizable(history("a", 5, 5)) {
+		t.Error("the stamp that was seen is not accepted")
+	}
+	if linearizable(history("a", 4, 0)) || linearizable(history("a", 5, 4)) || linearizable(history("b", 5, 0)) {
+		t.Error("another stamp is accepted, or that of another write")
+	}
+}
+
 func TestAGivenUpAnswerExplainsOnlyTheVersionThatItToldAndOnlyInItsPlace(t *testing.T) {
 	written := func(kind session.Kind, value string, version uint64, at time.Duration) *Call {
 		return &Call{Op: session.Op{Kind: kind, Value: []byte(value), Fence: 1}, Answered: true, Version: version, Fence: 1, began: at, ended: at + 1}
