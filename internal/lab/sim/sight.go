@@ -107,7 +107,8 @@ func (w *World) SurveySide(p *Process, side string, then func(orders.Plan)) {
 	})
 }
 
-// readWinner completes a finding, if its winner can be read.
+// readWinner completes a finding, if its winner can be read. Runs repeat a command every second or two, but
+// no operator would queue those up behind one that is still reading a slow disk. So such a repeat ends here.
 func (w *World) readWinner(f rescue.Finding, then func(rescue.Finding)) {
 	winner := f.Survey.Slots[f.Survey.Winner]
 	if winner.Last.Index == 0 {
@@ -116,8 +117,14 @@ func (w *World) readWinner(f rescue.Finding, then func(rescue.Finding)) {
 		return
 	}
 	w.reachSlot(f.Survey, f.Survey.Winner, func(p *Process) {
+		if p.logIsAwaited && p.Dir.slowness.Log+p.Dir.slowness.Note > 0 {
+			return
+		}
+		p.logIsAwaited = true
 		p.input(func(now time.Duration) {
-			if log, err := p.voter.LoggedHolding(now); err == nil {
+			log, err := p.voter.LoggedHolding(now)
+			p.logIsAwaited = false
+			if err == nil {
 				f.Log, f.Arrivals = &log.Holding, log.Arrivals
 				w.After(w.latency(), func() { then(f) })
 			}

@@ -26,3 +26,22 @@ func TestAVoterThatIsSlowToReadItsLogHearsAFormerWitness(t *testing.T) {
 		w.Require("so is its own", len(silentTo(five[0])) == 0)
 	})
 }
+
+// Up to sixteen commands share a survey. If each then read the chosen log, that process could not promise for ten minutes.
+func TestRepeatsOfARecoverDoNotQueueUpAtASlowDisk(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := servingWithWitnesses(w)
+		backups := backUpAll(five)
+		w.Run(10 * second)
+		w.Idle(100 * time.Hour)
+		restartAllOn(five, backups)
+		allLatched(w, five)
+		for _, p := range five {
+			p.Dir.Slow(Slowness{Log: 18 * second})
+		}
+		for era, began := w.Roster().Era, w.now; w.Roster().Era == era; w.Run(1500 * ms) {
+			w.Require("the recover begins an era", w.now < began+8*time.Minute)
+			w.Order(orders.Recover, five[0])
+		}
+	})
+}
