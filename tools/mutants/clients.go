@@ -70,7 +70,7 @@ var clientMutants = []mutant{
 	{"the proxy does not read ahead", "serve/proxy.TestAProgramThatHasHungUpGivesUpItsPlace", []edit{
 		{"serve/proxy/intake.go", "if in.readerHere || in.readingAhead || in.closed ||", "if true ||"},
 	}},
-	{"the proxy handles input before it knows who has hung up", "serve/proxy.TestProgramsThatHangUpInFailoversSeeOneRedis", []edit{
+	{"the proxy handles input before it knows who has hung up", "serve/proxy.TestAHangUpIsKnownBeforeAnyLaterInputIsHandled", []edit{
 		{"serve/proxy/pipeline.go", "c.server.hangUps.catchUp()", ""},
 	}},
 	{"a departed connection waits for no other", "serve/proxy.TestTwoProgramsThatHaveHungUpDoNotWaitForEachOther", []edit{

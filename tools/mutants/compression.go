@@ -22,6 +22,7 @@ var compressionMutants = []mutant{
 	}},
 	{"a long tail for a witness that has not invited it", "TestALongTailIsSentOnlyIfEveryReaderCanParseIt", []edit{
 		{notesFile, "c.answers() && !c.takesLongTails", "false"},
+		{notesFile, "leads && (c.takesLongTails ||", "leads && (true ||"},
 	}},
 	{"all users' values share a window", "store/session.TestAGuessAtAnotherUsersDataDoesNotChangeAnyLength", []edit{
 		{"store/session/compressor.go", "p.Audience(op.Key)", "0"},

@@ -65,7 +65,7 @@ var eraMutants = []mutant{
 	{"copies: damage lifts a refusal", "TestARefusedCopyWhoseOldFilesCannotBeReadStaysRefused", []edit{
 		{"protocol/evidence/summary.go", "s.Barred && s.Damage", "false && s.Damage"},
 	}},
-	{"copies: a witness's new leader says that it gave no receipt", "TestCopiesDoNotDisplaceHealthyVotersWhenTheWitnessesElect", []edit{
+	{"copies: a witness's new leader says that it gave no receipt", "TestCopiesDoNotDisplaceVotersThatAwaitAReceiptFromNewLeaders", []edit{
 		{"protocol/voter/keeper.go", "c.clock.AtMostSince(c.electedAt, ago)", "ago"},
 	}},
 	{"copies: a roll call seats an empty process at once", "TestARollCallGivesAVoterTimeBeforeItSeatsAnEmptyProcess", []edit{

@@ -8,7 +8,7 @@ const (
 
 // eventMutants break the rules on selected events, timers and fenced owners.
 var eventMutants = []mutant{
-	{"events: they stay behind in a move", "TestRandomMovesWithEvents", []edit{
+	{"events: they stay behind in a move", "store/session.TestUnreadEventsGoWithTheirHashSlots", []edit{
 		{"store/session/eventitems.go", "if len(s.selective.feeds) == 0 {", "if true {"},
 	}},
 	{"events: a source gives those that it has yet to pack", orderTest, []edit{

@@ -100,7 +100,7 @@ var failoverMutants = []mutant{
 	{"a needless election is not regretted", "TestOneNeedlessElectionEndsQuickSuspicion", []edit{
 		{"protocol/voter/gate.go", "m.election.Regret()", ""},
 	}},
-	{"a leader with long rounds is not busy", "TestLongRoundsDoNotDefeatAShortSuspicion", []edit{
+	{"a leader with long rounds is not busy", "tuning/timers.TestALeaderIsBusyIfItsRoundsLeaveNoTimeForMore", []edit{
 		{"tuning/timers/heartbeat.go", "h.rounds > 0 &&", "false &&"},
 	}},
 	{"a wait for the leader that never grows", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{
@@ -194,7 +194,7 @@ var failoverMutants = []mutant{
 	{"lost packets never count against a leader", "TestALeaderWithAGreyFailureYieldsOnce", []edit{
 		{"tuning/succession/holdups.go", "return holdUpCost", "return 0"},
 	}},
-	{"a leader is blamed for hold-ups that all share", "TestLeadershipStaysWhenEveryVoterHasTheSameGreyFailure", []edit{
+	{"a leader is blamed for hold-ups that all share", "tuning/succession.TestHoldUpsCountOnlyAgainstAVoterThatHasMoreThanTheOthers", []edit{
 		{"tuning/succession/holdups.go", "least+3*others", "least+0*others"},
 	}},
 	{"one receipt of a follower moves a leader", "TestLeadershipStaysWhenTheWitnessesStallForEveryVoter", []edit{

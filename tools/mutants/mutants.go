@@ -87,6 +87,7 @@ var coreMutants = []mutant{
 	}},
 	{"a founding in a new subdirectory", "TestALateFoundingDeletesNothingOfASuccessors", []edit{
 		{"protocol/voter/promiser.go", "(datadir.Contents, error) {\n\tfound, err := p.dir.CheckAndScan()", "(datadir.Contents, error) {\nfound, err := p.dir.BeginAndScan(p.dir.Manifest)"},
+		{"protocol/voter/maintenance.go", " && m.seatIsKept():", ":"}, // or it would wait for an entry beyond the founding
 	}},
 	{"silence taken for death", "TestSilenceIsNotEvidence", []edit{
 		after("protocol/evidence/verdict.go", "func (s *Survey) accountedFor(p roster.Process) bool {", "return true"),

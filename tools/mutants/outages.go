@@ -58,6 +58,10 @@ var outageMutants = []mutant{
 	}},
 	{"a founder that has vanished is given the doubled time", "TestAGroupRestartsSoonAfterItsFounderStopsVanishing", []edit{
 		{"protocol/voter/promiser.go", " || p.newcomers[slot]", ""},
+		{"protocol/voter/promiser.go", "return p.founderIsDark", "return false"},
+	}},
+	{"a coordinator that has vanished is given the doubled time", "TestAGroupRestartsSoonAfterItsCoordinatorStopsVanishing", []edit{
+		{"protocol/voter/promiser.go", " || p.newcomers[slot]", ""},
 	}},
 	{"a slow founder's rival is always a newcomer", "TestASlowFounderBesideARivalIsStillGivenLongerEachTime", []edit{
 		{"protocol/voter/promiser.go", " && !slices.Contains(p.suspected, promised)", ""},

@@ -148,14 +148,16 @@ func TestAnOutdatedLeadersRefusalIsNotBelieved(t *testing.T) {
 	})
 }
 
-// The outdated process is the coordinator, the founder, both or neither.
+// The outdated process is the coordinator, the founder, both or neither. If nobody has heard it claim, the others promise, and only its founding gives it away.
 func TestNoRollCallSeatsAProcessBesideAnOutdatedOne(t *testing.T) {
-	for name, slots := range map[string][2]int{"it does both": {0, 0}, "it founds": {0, 1}, "it calls": {1, 1}, "it does neither": {1, 0}} {
+	const unheard = "it does both, and its claims are lost"
+	for name, slots := range map[string][2]int{"it does both": {0, 0}, unheard: {0, 0}, "it founds": {0, 1}, "it calls": {1, 1}, "it does neither": {1, 0}} {
 		variant(t, name, func(w *World) {
 			outdated, coordinator := slots[0], slots[1]
 			a, b, c, d, e := idling(w)
 			five := []*Process{a, b, c, d, e}
 			lift, surveys := seemOutdated(w, outdated), onlyCoordinator(w, coordinator)
+			claims := w.Catch(func(p Packet) bool { return name == unheard && is[message.Claim](p) && p.From.Slot == outdated })
 			restartAll(five)
 			others := slices.Delete(slices.Clone(five), outdated, outdated+1)
 			w.Require("no other is seated", !w.Within(20*second, func() bool { return slices.ContainsFunc(others, (*Process).Seated) }))
@@ -164,6 +166,7 @@ func TestNoRollCallSeatsAProcessBesideAnOutdatedOne(t *testing.T) {
 			}
 			lift()
 			surveys.Lift()
+			claims.Lift()
 			restart(&five[outdated])
 			seated(w, five...)
 		})

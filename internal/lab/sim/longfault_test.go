@@ -301,6 +301,25 @@ func TestAGroupRestartsSoonAfterItsFounderStopsVanishing(t *testing.T) {
 	})
 }
 
+// No founder has been chosen, so there is no port to knock at. Only the claim from another address shows that the wait is useless.
+func TestAGroupRestartsSoonAfterItsCoordinatorStopsVanishing(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		onlyCoordinator(w, e.Slot)
+		asked := w.Catch(is[message.Recheck])
+		restart(&a, &b, &c, &d, &e)
+		for range 6 {
+			w.Require("all have promised", w.Within(time.Hour, func() bool { return len(asked.Caught) > 0 }))
+			e.Vanish()
+			e = w.Start(e.Beside(e.Dir))
+			w.Run(100 * ms) // for what it had sent
+			asked.Caught = nil
+		}
+		asked.Lift()
+		promptly(w, "there is a leader", someoneLeads(w))
+	})
+}
+
 // The founder is slower than any figure says, and another process claims its slot all the while.
 func TestASlowFounderBesideARivalIsStillGivenLongerEachTime(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
+	"example.com/muster/internal/tuning/timers"
 )
 
 // These scenarios are of roll calls that must wait for the slots' own voters.
@@ -21,6 +23,21 @@ func TestCopiesDoNotDisplaceHealthyVotersWhenTheWitnessesElect(t *testing.T) {
 			}
 			w.Throughout(3*second, "no copy is seated", func() bool { return !copies[0].Seated() })
 		}
+	})
+}
+
+// A survey seldom falls between an election and the next receipt, unless the notes are late. The records then stay level with the copies, too.
+func TestCopiesDoNotDisplaceVotersThatAwaitAReceiptFromNewLeaders(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		w.FencedRollCall, w.Timing.Pause = true, timers.Default().Pause
+		five := atRestWithWitnesses(w, 2)
+		w.CatchQueries(isRequest(witness.Note))
+		copies := copiesApart(w, five[:3]...)
+		w.Rejecting = false
+		for _, x := range w.Witnesses {
+			x.Leader().Restart()
+		}
+		w.Throughout(30*second, "no copy is seated", func() bool { return !copies[0].Seated() })
 	})
 }
 

@@ -139,6 +139,7 @@ func latchesBesideASleeper(w *World, restarts int) bool {
 		}
 		w.Await("they restart by themselves", allServe(group))
 	}
+	w.Run(5 * second) // so that they delete the seals that the sleeper knows
 	kill(group...)
 	return latchesOnItsOwnDisks(w, group, (sleeper.Slot+1)%len(group), func() {
 		sleeper.Resume()

@@ -164,6 +164,25 @@ func TestAStoppedConsumerCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestUnreadEventsGoWithTheirHashSlots(t *testing.T) {
+	source, target, m := New(), New(), lowerHalf()
+	selectFor(source, "c", "", AllEvents)
+	var want [2][]string
+	for i := range 20 {
+		do(source, Op{Kind: Create, Key: key(i)})
+		moves := bit(m.Has(keyspace.HashSlot(key(i))))
+		want[moves] = append(want[moves], string(key(i)))
+	}
+	do(source, *MoveOp(Freeze, m))
+	deliver(t, m, &source, &target, func(**Store) {})
+	for i, s := range []*Store{source, target} {
+		events, missed := drainEvents(s, "c")
+		if missed > 0 || len(events) == 0 || !slices.EqualFunc(events, want[i], func(e heard, key string) bool { return e.key == key }) {
+			t.Errorf("[events] store %d has %+v, with %d missed, and not those of %v", i, events, missed, want[i])
+		}
+	}
+}
+
 // Packing and unpacking take many entries, between which timers are due and the consumer reads in both groups.
 func TestEventsKeepTheirOrderThroughALargeMoveAndItsSnapshots(t *testing.T) {
 	const sessions, rounds = 1500, 6

@@ -34,7 +34,7 @@ func expectMissed(t *testing.T, s *Store, name string, want int64) {
 	for _, family := range []Flags{0, Selective} {
 		page := do(s, Op{Kind: Expired, Flags: family, Fence: AnyAnchor, Key: []byte(name), Limit: MaxPage})
 		if page.Status != OK || page.N != want || len(page.Page) > 0 {
-			t.Errorf("with flags %d, %s gets status %d, %d events and %d missed, and not %d", family, name, page.Status, len(page.Page), page.N, want)
+			t.Errorf("[missed] with flags %d, %s gets status %d, %d events and %d missed, and not %d", family, name, page.Status, len(page.Page), page.N, want)
 		}
 		do(s, Op{Kind: Acknowledge, Flags: family, Fence: AnyAnchor, Key: []byte(name), Cursor: page.Cursor})
 	}

@@ -23,3 +23,16 @@ func TestALeaderThatIsSuspectedQuicklyNeverSlowsItsHeartbeats(t *testing.T) {
 		t.Errorf("once it is no longer busy, it speaks every %v", gap)
 	}
 }
+
+func TestALeaderIsBusyIfItsRoundsLeaveNoTimeForMore(t *testing.T) {
+	for interval, busy := range map[time.Duration]bool{Default().Heartbeat / 2: true, Default().Heartbeat / 4: false} {
+		c := &Clock{Timing: Default(), Now: time.Hour}
+		h := c.NewHeartbeat()
+		h.RoundBegan(interval)
+		c.Now = h.Next()
+		h.Sent(true)
+		if h.Busy != busy {
+			t.Errorf("[busy] after one round, at a pace of %v, it is busy: %v", interval, h.Busy)
+		}
+	}
+}

@@ -25,7 +25,7 @@ func TestALearnerKeepsPaceOnlyIfItsLapsAreShortAndOfEntries(t *testing.T) {
 			did = l.KeepsPace(stored+1, stored+2, false) || did
 		}
 		if did != c.want {
-			t.Errorf("if %s, it keeps pace: %v", name, did)
+			t.Errorf("[pace] if %s, it keeps pace: %v", name, did)
 		}
 	}
 }
