@@ -1,4 +1,4 @@
-# After a restore or a recovery, a new Nudsf record took a unique value that another had
+# After a restore or a recovery, a new Nudsf record took a unique value that another had (open in part)
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -15,5 +15,7 @@ It then removes the mark, or makes it last if some item lacks an alias. A restor
 **Cost.** Until that listing ends, each new unique value needs a search of every group. For a user with prefixes that looks at every session. Neither was measured at full size.
 
 **What remains.** Between a recovered group's first answer and the repair, a write can take the value of a record that is coming back, as it can take its alias. The check then marks the schema for good. A gateway of release 7 ignores both marks.
+On real processes, one of two groups was rolled back past a record's delete, and recovered while the other was down, so that the repair stopped. A second record with the value then got 201, and both kept it after the repair.
+The manual at first allowed for that gap, which weakened its promise. It is now a known issue, and no fix was tried.
 
-**Tests.** `udsf.TestAfterARestoreARecordWithNoAliasKeepsItsUniqueValue` and `TestARepairHasEveryNudsfSchemaChecked`.
+**Tests.** `udsf.TestAfterARestoreARecordWithNoAliasKeepsItsUniqueValue` and `TestARepairHasEveryNudsfSchemaChecked`. `udsf.TestOpenBugAUniqueValueThatComesBackIsFreeUntilTheRepair` shows what remains.

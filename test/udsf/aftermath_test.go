@@ -58,6 +58,23 @@ func TestAfterARestoreARecordWithNoAliasKeepsItsUniqueValue(t *testing.T) {
 	}
 }
 
+// The test leaves the schema and the record as they are between a lossy recover and its repair. The record has
+// come back with its value, whose alias was freed in another group, and nothing has marked the schema yet.
+func TestOpenBugAUniqueValueThatComesBackIsFreeUntilTheRepair(t *testing.T) {
+	g, sessions := calmStage(t), behind(t)
+	const meta = `{"schemaId":"ue","tags":{"ip":["a"]}}`
+	g.must(201, "PUT meta-schemas/ue", document(`{"schemaId":"ue","metaTags":[{"tagName":"ip","keyType":"UNIQUE_KEY"}]}`))
+	g.must(201, "PUT records/returned", mixed(meta))
+	g.must(409, "PUT records/new", mixed(meta))
+	returned, err := sessions.Get(t.Context(), g.key("records/returned"))
+	must(t, err)
+	_, err = sessions.Patch(t.Context(), returned.Key, 0, client.Unalias(returned.Aliases[0]))
+	must(t, err)
+	second, err := g.try(t.Context(), "PUT records/new", mixed(meta))
+	must(t, err)
+	openbug.Shows(t, second.status == 201, "a second record with one unique value gets %d", second.status)
+}
+
 // editSettings does to them what a rollback of their group would.
 func (g *staged) editSettings(edit func(map[string]any)) {
 	all := client.JSON[map[string]any](rigtest.Dial(g.t, client.Options{Addrs: calmFleet().Config.Voters[0]}))
