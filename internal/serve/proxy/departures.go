@@ -28,10 +28,9 @@ type departures struct {
 
 // A departure is a connection's part in that queue.
 type departure struct {
-	ticket atomic.Uint64 // 0 until it has departed
-	left   bool          // the queue, for good. departures.mu guards it
-	// wasBusy means that it had a job when it departed.
-	wasBusy atomic.Bool
+	ticket  atomic.Uint64 // 0 until it has departed
+	left    bool          // the queue, for good. departures.mu guards it
+	parting parting       // resends.go
 	// begun ends when it has departed.
 	begun context.Context
 	begin context.CancelFunc
@@ -57,7 +56,7 @@ func (c *conn) depart() {
 		return
 	}
 	ticket := q.last.Load() + 1
-	d.wasBusy.Store(!c.jobs.isEmpty())
+	c.parting()
 	d.ticket.Store(ticket)
 	q.queue.Store(new(append(q.present(), c)))
 	q.last.Store(ticket)

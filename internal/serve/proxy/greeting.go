@@ -180,6 +180,7 @@ func (c *conn) hello(args [][]byte) []byte {
 }
 
 func (c *conn) quit([][]byte) []byte {
+	c.stayForReplies()
 	c.quitting = true
 	return ok
 }

@@ -27,6 +27,9 @@ type outbox struct {
 	// held is the connection's part of Server.buffered. It changes only under mu.
 	held atomic.Int64
 
+	// reserved is the number of the latest place. It changes only under mu.
+	reserved atomic.Uint64
+
 	mu       sync.Mutex
 	sendable sync.Cond // the first place is filled, or the outbox has changed its state
 	drained  sync.Cond // held has fallen
@@ -37,11 +40,15 @@ type outbox struct {
 	complete bool  // no place will be added
 	deaf     bool  // no reply will be sent any more, so none is kept
 	released bool  // nothing is counted any more, since the connection is letting go of it all
+
+	delivered uint64    // the number of the last place that was sent
+	owedSince time.Time // when that was, or when the input for the next reply came, if that was later
 }
 
 // A place is where one command's reply goes. If it is filled with nil, the replies end before it.
 type place struct {
 	next   *place
+	number uint64 // from 1
 	filled bool
 	reply  []byte
 }
@@ -58,6 +65,7 @@ func (o *outbox) reserve() *place {
 	p := new(place)
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	p.number = o.reserved.Add(1)
 	switch {
 	case o.deaf:
 	case o.first == nil:
@@ -86,6 +94,26 @@ func (o *outbox) isEmpty() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.first == nil && !o.deaf
+}
+
+// noteInput is called once all earlier commands have their places. It returns the number of the last place that was sent.
+func (o *outbox) noteInput(arrived time.Time) (delivered uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.first == nil && arrived.After(o.owedSince) {
+		o.owedSince = arrived
+	}
+	return o.delivered
+}
+
+// stalledFor returns how long the next reply has been awaited with none to send. Its command may have no place yet.
+func (o *outbox) stalledFor(placeless bool) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.deaf || o.first == nil && !placeless || o.first != nil && o.first.filled {
+		return 0
+	}
+	return time.Since(o.owedSince)
 }
 
 // sendAtOnce is reserve and fill, for an outbox that is empty and that nobody else is adding to.
@@ -209,7 +237,7 @@ func (o *outbox) sent(last *place, size int64) {
 	if o.deaf {
 		return
 	}
-	o.first = last.next
+	o.first, o.delivered, o.owedSince = last.next, last.number, time.Now()
 	if o.first == nil {
 		o.last = nil
 	}

@@ -21,7 +21,7 @@ import (
 // See journal/bugs/a-librarys-resend-counted-twice.md.
 
 const (
-	// shortestPatience is how long a program must stay after its last input to count as waiting for a reply.
+	// shortestPatience is how long a program must stay to count as waiting for a reply: see hasWaited.
 	// One that hangs up sooner has given up on nothing, and is refused nothing.
 	shortestPatience = 100 * time.Millisecond
 	// resendTime is more than any library waits before it resends.
@@ -103,16 +103,57 @@ type givenUp struct {
 	mu sync.Mutex
 	// count is that of the writes in by, under any fingerprint.
 	count atomic.Int64
-	by    map[fingerprint][]*lapse // from the oldest
+	by    map[fingerprint]twins
+}
+
+// twins are the writes that have one fingerprint. Each has a lapse and the ticket of that departure, but nothing says which
+// of them a resend repeats. So it takes what the other resends can best spare: the earliest deadline, and the latest ticket.
+// A library's attempts may reach the write in any order, and an earlier attempt can take only an earlier ticket.
+type twins struct {
+	lapses  []*lapse // from the oldest
+	tickets []uint64 // as many, in order
+}
+
+// ticketsUpTo counts those that are no later than one.
+func (t twins) ticketsUpTo(ticket uint64) int {
+	return sort.Search(len(t.tickets), func(i int) bool { return t.tickets[i] > ticket })
 }
 
 // anyWrite stands for the writes of a lapse that there was no room to read or to remember. No refusal uses it up.
 const anyWrite fingerprint = 2 // those of real writes are odd
 
 // A lapse is a program's giving up on one pipeline. A resend of that begins to arrive before the deadline.
-type lapse struct {
-	ticket   uint64 // of its connection's departure
-	deadline time.Time
+type lapse struct{ deadline time.Time }
+
+// A parting is what a connection was owed when its end was first known.
+type parting struct {
+	once    sync.Once
+	owed    bool // a command had no reply yet
+	stalled bool // and none had been sent for shortestPatience
+}
+
+// parting must not be called before that end.
+func (c *conn) parting() *parting {
+	p := &c.departure.parting
+	p.once.Do(func() {
+		heldUp := c.heldUp.Load()
+		p.owed, p.stalled = heldUp || !c.jobs.isEmpty(), c.out.stalledFor(heldUp) >= shortestPatience
+	})
+	return p
+}
+
+// hasWaited reports whether a program that has gone was waiting for replies: it had sent nothing, or been sent nothing, for
+// shortestPatience. A connection that many callers share is never silent. The age of its oldest command would not do for
+// that: a loader that reads no reply has old commands too, and the same loader's next run would be refused, unseen.
+func (c *conn) hasWaited() bool {
+	return c.parting().stalled || c.in.silentFor() >= shortestPatience
+}
+
+// stayForReplies holds a QUIT while there is a write that could be resent. Only what follows shows whether its program gives up.
+func (c *conn) stayForReplies() {
+	if unanswered, answered := c.jobs.pipelinePrints(); len(unanswered)+len(answered) > 0 && !c.jobs.isEmpty() {
+		c.holdUpReader(func() { c.jobs.awaitAll(c.whole) })
+	}
 }
 
 // noteGivenUp is part of the survey, so it comes before any resend is handled.
@@ -120,7 +161,7 @@ type lapse struct {
 func (c *conn) noteGivenUp(unstarted []fingerprint) {
 	d := &c.departure
 	prints, answered := c.jobs.pipelinePrints()
-	if d.wasBusy.Load() || !c.jobs.isEmpty() || d.survey.unstarted.bits != nil || d.survey.unstarted.unseen {
+	if c.parting().owed || c.heldUp.Load() || !c.jobs.isEmpty() || d.survey.unstarted.bits != nil || d.survey.unstarted.unseen {
 		prints = append(prints, answered...)
 	}
 	switch {
@@ -129,7 +170,7 @@ func (c *conn) noteGivenUp(unstarted []fingerprint) {
 		return
 	case d.survey.unstarted.unseen: // nor can it tell how long the program has waited
 		prints = append(prints, anyWrite)
-	case c.in.silentFor() < shortestPatience:
+	case !c.hasWaited():
 		return
 	default:
 		prints = append(prints, unstarted...)
@@ -144,31 +185,32 @@ func (c *conn) noteGivenUp(unstarted []fingerprint) {
 func (g *givenUp) add(prints []fingerprint, ticket uint64, keepFor time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l := &lapse{ticket, time.Now().Add(resendTime)}
+	l := &lapse{time.Now().Add(resendTime)}
 	if len(prints) >= mostGivenUp-int(g.count.Load()) {
 		prints = []fingerprint{anyWrite}
 	}
 	for _, print := range prints {
-		g.by[print] = append(g.by[print], l)
+		t := g.by[print]
+		g.by[print] = twins{append(t.lapses, l), slices.Insert(t.tickets, t.ticketsUpTo(ticket), ticket)}
 	}
 	g.count.Add(int64(len(prints)))
 	time.AfterFunc(keepFor, func() {
 		for _, print := range prints {
 			g.mu.Lock()
-			g.remove(print, slices.Index(g.by[print], l))
+			if at := slices.Index(g.by[print].lapses, l); at >= 0 {
+				g.remove(print, at, at)
+			}
 			g.mu.Unlock()
 		}
 	})
 }
 
-// remove needs g.mu. It does nothing if at is negative.
-func (g *givenUp) remove(print fingerprint, at int) {
-	if at < 0 {
-		return
-	}
+// remove needs g.mu.
+func (g *givenUp) remove(print fingerprint, lapseAt, ticketAt int) {
 	g.count.Add(-1)
-	g.by[print] = slices.Delete(g.by[print], at, at+1)
-	if len(g.by[print]) == 0 {
+	t := g.by[print]
+	g.by[print] = twins{slices.Delete(t.lapses, lapseAt, lapseAt+1), slices.Delete(t.tickets, ticketAt, ticketAt+1)}
+	if len(t.lapses) == 1 {
 		delete(g.by, print)
 	}
 }
@@ -190,9 +232,9 @@ func (c *conn) onset() onset {
 
 // find needs g.mu. It returns the place of the oldest such write that a pipeline may be resending, or -1.
 func (g *givenUp) find(print fingerprint, began onset) int {
-	all := g.by[print]
-	at := sort.Search(len(all), func(i int) bool { return began.at.Before(all[i].deadline) })
-	if at == len(all) || all[at].ticket > began.upTo {
+	t := g.by[print]
+	at := sort.Search(len(t.lapses), func(i int) bool { return began.at.Before(t.lapses[i].deadline) })
+	if at == len(t.lapses) || t.tickets[at] > began.upTo {
 		return -1
 	}
 	return at
@@ -213,7 +255,9 @@ func (g *givenUp) take(print fingerprint, began onset) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	at := g.find(print, began)
-	g.remove(print, at)
+	if at >= 0 {
+		g.remove(print, at, g.by[print].ticketsUpTo(began.upTo)-1)
+	}
 	return at >= 0 || g.find(anyWrite, began) >= 0
 }
 
@@ -240,10 +284,14 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 		})
 		c.hasStayed = true
 	}
-	waitsForReply := !c.hasDeparted() || c.in.silentFor() >= shortestPatience
+	gone := c.hasDeparted()
+	if made := c.departure.survey.made; gone && !isClosed(made) {
+		c.holdUpReader(func() { <-made }) // by when the end of its input has been read
+	}
+	waitsForReply := !gone || c.hasWaited()
 	refused = waitsForReply && s.givenUp.take(print, c.onset())
 	if refused {
-		c.jobs.noteRefused(print)
+		c.jobs.noteRefused(placedPrint{print, c.out.reserved.Load() + 1})
 		s.metrics.resent.Inc()
 		s.warn("refused a write that a library may have sent again: set the program's timeout above --timeout", "client", c.socket.RemoteAddr())
 		c.reply(mayBeResent)

@@ -48,6 +48,7 @@ func (c *conn) nextCommand(limit int) ([][]byte, error) {
 func (c *conn) makeSurvey() {
 	s := &c.departure.survey
 	s.once.Do(func() {
+		c.parting()
 		prints := c.surveyInput()
 		c.endSolo()
 		s.all = s.unstarted.clone()
@@ -84,9 +85,10 @@ func (c *conn) surveyInput() (prints []fingerprint) {
 				s.fence, s.hasOneDatabase = argumentsOf(words[1:]), len(c.server.cfg.Databases) == 1
 			}
 		}
+		own := len(prints) // the EXEC of an open transaction has one print, whatever the database
 		for i, prefix := range prefixes {
 			_, prefixed := cmd.appendOwn(nil, nil, prefix, words)
-			if print := printers[i].take(cmd, prefixed); print != 0 && len(prints) < mostGivenUp {
+			if print := printers[i].take(cmd, prefixed); print != 0 && len(prints) < mostGivenUp && !slices.Contains(prints[own:], print) {
 				prints = append(prints, print)
 			}
 			if writes {
