@@ -9,9 +9,10 @@
 | `INCR`, then a `GET` that waited behind another program's writes: four attempts counted 4 | A pipeline was unanswered only if it had a job, or a write that had not begun | Any wait of the reader counts |
 | 300 `GET`s, then `INCR`: four attempts counted 2 | The attempts reach the write in any order. The third took the first's lapse, which was the only one that the second could take | A resend takes the latest ticket that it may, and the earliest deadline |
 
-Two more were found while fixing those.
+Three more were found while fixing those.
 
-- Any new input made the proxy forget a write that it had answered or refused, even if that reply was stuck behind another. On a shared connection, the third attempt was then applied. A write is now kept until its reply has been sent.
+- An attempt that ended with no write in progress got no ticket, and its lapse had that of the next departure. If that was the next attempt's own, the attempt was applied. A lapse now always has its own ticket.
+- Any new input made the proxy forget a write that it had answered or refused, though the rest of its pipeline was waiting. On a shared connection, a resend was then applied. A write is now kept until its pipeline's last reply has been sent. A first fix kept it only until its own was, and a random test still counted 15 of 120 calls twice.
 - With several databases, a transaction whose `EXEC` was waiting to start was remembered once for each. So honest twins were refused too often.
 
 | option | |

@@ -53,6 +53,18 @@ func TestARefusedWriteIsRememberedUntilItsErrorIsSent(t *testing.T) {
 	})
 }
 
+func TestAnAnsweredWriteIsRememberedUntilItsPipelinesLastReplyIsSent(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		gone := s.connect()
+		gone.send("INCR n", "SET k v")
+		s.answer("once INCR n", ":1")
+		gone.expect(":1")
+		gone.chatter()
+		gone.hangUp()
+		s.expectResent("INCR n")
+	})
+}
+
 func TestASharedConnectionThatEndsNormallyMakesNoResend(t *testing.T) {
 	for name, life := range map[string]func(*stage, *program){
 		"it hangs up just after a write, having been idle": func(s *stage, p *program) {
@@ -90,7 +102,8 @@ func TestASharedConnectionThatEndsNormallyMakesNoResend(t *testing.T) {
 			p.hangUp()
 		},
 		"it gives up on a later command": func(s *stage, p *program) {
-			p.send("INCR n", "SET k v")
+			p.send("INCR n")
+			p.send("SET k v")
 			s.answer("once INCR n", ":1")
 			p.expect(":1")
 			p.chatter()
@@ -137,6 +150,25 @@ func TestEachAttemptIsRefusedInWhateverOrderTheyReachTheWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAttemptThatLeftNoWriteInProgressCountsForTheNextThatIsGivenUp(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		first := s.connect()
+		first.send("INCR n", "GET other")
+		s.answer("once INCR n", ":1")
+		time.Sleep(time.Second)
+		first.hangUp()
+		s.giveUpOn(append(slices.Repeat([]string{"SET k v"}, window+1), "INCR n")...)
+		for range window + 1 {
+			s.answer("once SET k v", "+OK")
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if slices.ContainsFunc(s.calls, func(c *call) bool { return c.text == "once INCR n" }) {
+			t.Error("the resend was applied")
+		}
+	})
 }
 
 func TestAResendLeavesAnotherProgramsResendAllItsTime(t *testing.T) {

@@ -160,7 +160,7 @@ func (c *conn) makeJob() {
 		s := c.joinStretch(deadline)
 		r.ctx, r.done, r.release = s.ctx, s.leave, c.keepWhileTimely(r.room, r.hashSlots, false)
 	}
-	c.givePlace(r)
+	r.place, r.pipelined = c.out.reserve(), c.inPipeline(r.print)
 	j, _ := c.jobs.add(r, r.hashSlots)
 	c.jobs.putLast(j)
 	go func() {

@@ -27,9 +27,6 @@ type outbox struct {
 	// held is the connection's part of Server.buffered. It changes only under mu.
 	held atomic.Int64
 
-	// reserved is the number of the latest place. It changes only under mu.
-	reserved atomic.Uint64
-
 	mu       sync.Mutex
 	sendable sync.Cond // the first place is filled, or the outbox has changed its state
 	drained  sync.Cond // held has fallen
@@ -41,8 +38,8 @@ type outbox struct {
 	deaf     bool  // no reply will be sent any more, so none is kept
 	released bool  // nothing is counted any more, since the connection is letting go of it all
 
-	delivered uint64    // the number of the last place that was sent
-	owedSince time.Time // when that was, or when the input for the next reply came, if that was later
+	reserved, delivered uint64    // the numbers of the latest place, and of the last that was sent
+	owedSince           time.Time // when that was sent, or when the input for the next reply came, if that was later
 }
 
 // A place is where one command's reply goes. If it is filled with nil, the replies end before it.
@@ -65,7 +62,8 @@ func (o *outbox) reserve() *place {
 	p := new(place)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	p.number = o.reserved.Add(1)
+	o.reserved++
+	p.number = o.reserved
 	switch {
 	case o.deaf:
 	case o.first == nil:
@@ -96,14 +94,14 @@ func (o *outbox) isEmpty() bool {
 	return o.first == nil && !o.deaf
 }
 
-// noteInput is called once all earlier commands have their places. It returns the number of the last place that was sent.
-func (o *outbox) noteInput(arrived time.Time) (delivered uint64) {
+// noteInput is called once all earlier commands have their places.
+func (o *outbox) noteInput(arrived time.Time) (reserved, delivered uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.first == nil && arrived.After(o.owedSince) {
 		o.owedSince = arrived
 	}
-	return o.delivered
+	return o.reserved, o.delivered
 }
 
 // stalledFor returns how long the next reply has been awaited with none to send. Its command may have no place yet.

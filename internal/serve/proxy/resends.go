@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -176,9 +175,11 @@ func (c *conn) noteGivenUp(unstarted []fingerprint) {
 		prints = append(prints, unstarted...)
 	}
 	if len(prints) > 0 {
-		ticket := cmp.Or(d.ticket.Load(), c.server.departures.last.Load()+1) // it may be about to get one
+		if !c.hasDeparted() {
+			c.departInTurn() // even with no write in progress, since only a ticket says which pipelines began after this
+		}
 		// The end of a resend that began in time may wait for the first pipeline, and so be handled much later.
-		c.server.givenUp.add(prints, ticket, resendTime+c.server.cfg.Timeout)
+		c.server.givenUp.add(prints, d.ticket.Load(), resendTime+c.server.cfg.Timeout)
 	}
 }
 
@@ -291,7 +292,7 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 	waitsForReply := !gone || c.hasWaited()
 	refused = waitsForReply && s.givenUp.take(print, c.onset())
 	if refused {
-		c.jobs.noteRefused(placedPrint{print, c.out.reserved.Load() + 1})
+		c.jobs.noteRefused(c.inPipeline(print))
 		s.metrics.resent.Inc()
 		s.warn("refused a write that a library may have sent again: set the program's timeout above --timeout", "client", c.socket.RemoteAddr())
 		c.reply(mayBeResent)
