@@ -157,6 +157,7 @@ func TestAnAttemptThatLeftNoWriteInProgressCountsForTheNextThatIsGivenUp(t *test
 		first := s.connect()
 		first.send("INCR n", "GET other")
 		s.answer("once INCR n", ":1")
+		first.expect(":1")
 		time.Sleep(time.Second)
 		first.hangUp()
 		s.giveUpOn(append(slices.Repeat([]string{"SET k v"}, window+1), "INCR n")...)
