@@ -24,4 +24,4 @@ Three more were found while fixing those.
 
 **Cost.** If a shared connection closes in a stall of 100 ms, an honest twin of each of its unanswered writes can be refused once. Each batch of replies reads the clock, and each read of a socket takes the outbox's lock.
 
-**Tests.** Those in `internal/serve/proxy/lapses_test.go`.
+**Tests.** `proxy.TestAResendIsRefusedThoughItsProgramWasNeverSilent`, and the others in its file.
