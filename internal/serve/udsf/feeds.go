@@ -176,6 +176,8 @@ func (s *storage) run(ctx context.Context) error {
 				followers.Go(func() { _ = s.copySettings(ctx) }) // or else the next tidying does
 				followers.Go(func() {
 					defer followed.Delete(v.Feed)
+					s.changeFeeds.Add(1)
+					defer s.changeFeeds.Add(-1)
 					s.changeFeed(v.Feed).follow(ctx)
 				})
 			}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,6 +69,8 @@ type Gateway struct {
 	warn    func(message string, args ...any)
 	// longSearches has a token for each search of many results that is in progress.
 	longSearches chan struct{}
+	// paces has a *pace.Group for each group.
+	paces sync.Map
 }
 
 // New opens the storages, and creates those that are new.
@@ -175,6 +178,7 @@ func (g *Gateway) perform(q *request, op operation) error {
 	} else if err := q.awaitFeed(); err != nil {
 		return err
 	}
+	defer q.leaveWindow()
 	return op.perform(q)
 }
 

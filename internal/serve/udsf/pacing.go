@@ -10,23 +10,44 @@ import (
 	"example.com/muster/internal/serve/udsf/sbi"
 )
 
-// paceOf returns that of the group which has a key.
+// paceOf returns that of the storage's feed in the group which has a key.
 func (s *storage) paceOf(key string) *pace.Pace {
-	group := s.Fleet.GroupOf(key)
-	p, known := s.paces.Load(group)
+	number := s.Fleet.GroupOf(key)
+	group, known := s.paces.Load(number)
 	if !known {
-		p, _ = s.paces.LoadOrStore(group, new(pace.Pace))
+		group, _ = s.paces.LoadOrStore(number, new(pace.Group))
 	}
-	return p.(*pace.Pace)
+	return group.(*pace.Group).Of(s.prefix)
 }
 
 // awaitFeed holds a write of a record back while its group's feed of changes is far behind. An emergency goes ahead.
+// The write then counts as under way until leaveWindow.
 func (q *request) awaitFeed() error {
 	writesRecord := q.r.Method != http.MethodGet && strings.HasPrefix(q.r.Pattern, repository+"/records/{id}")
-	if writesRecord && q.priority > lowestEmergency && !q.paceOf(q.key(records, q.id)).Wait(q.ctx, len(q.body)) {
+	if !writesRecord || q.priority <= lowestEmergency {
+		return nil
+	}
+	p, bytes := q.paceOf(q.key(records, q.id)), len(q.body)
+	if q.r.Method != http.MethodPut || !strings.HasSuffix(q.r.Pattern, "/records/{id}") { // its event has the whole record
+		bytes = max(bytes, p.Usual())
+	}
+	if q.changeFeeds.Load() > 0 {
+		p.Expect()
+	}
+	if !p.Wait(q.ctx, bytes) {
 		return sbi.ErrCongested
 	}
+	q.paced, q.pacedBytes = p, bytes
+	q.stamp.Modified = time.Now() // or the pages of its wait would seem to have handled it
 	return nil
+}
+
+// leaveWindow ends what awaitFeed began, if anything.
+func (q *request) leaveWindow() {
+	if q.paced != nil {
+		q.paced.Done(q.pacedBytes)
+		q.paced = nil
+	}
 }
 
 // fewEvents is fewer than the client ever asks for in a page.

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/muster/internal/serve/udsf/pace"
 	"example.com/muster/internal/serve/udsf/record"
 	"example.com/muster/internal/serve/udsf/sbi"
 	"example.com/muster/internal/serve/web"
@@ -45,6 +46,9 @@ type request struct {
 
 	held   int64 // bytes, in the gate
 	status int   // of the reply
+	// paced, if set, counts pacedBytes as under way. See pacing.go.
+	paced      *pace.Pace
+	pacedBytes int
 }
 
 // parse reads what all operations have in common.

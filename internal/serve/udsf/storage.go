@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
@@ -46,8 +45,8 @@ type storage struct {
 	ending chan []*item
 	// unchecked has the IDs of schemas that have been through a loss. See contested.go.
 	unchecked chan string
-	// paces has a *pace.Pace for each group.
-	paces sync.Map
+	// changeFeeds counts the feeds of changes that run is following.
+	changeFeeds atomic.Int32
 
 	// See settings.go.
 	knowsLookups bool // they are no mere default

@@ -48,6 +48,7 @@ func (q *request) write(k kind, c change, attempt int, conditions ...client.Opti
 		o.after.Version, o.created, err = q.sessions.Put(q.ctx, o.after.Key, value, options...)
 		if err == nil && k.path == records.path {
 			q.paceOf(o.after.Key).Wrote(c.Modified, len(value))
+			q.leaveWindow()
 		}
 	}
 	if taken, ok := errors.AsType[*client.AliasError](err); ok {
