@@ -181,6 +181,12 @@ func (c *Cluster) placedBy(objects []placed) (_ fleet.Cluster, complete bool) {
 	}
 	next, complete := c.Cluster, true
 	next.Nodes, next.Zones = map[string]string{}, map[string][]string{}
+	put := func(host, node string) {
+		next.Nodes[host] = node
+		if zone := zones[node]; zone != "" && !slices.Contains(next.Zones[zone], node) {
+			next.Zones[zone] = append(next.Zones[zone], node)
+		}
+	}
 	for v := range c.config.Everyone() {
 		for _, addr := range c.config.Homes(v) {
 			host, name := fleet.HostOf(addr), podAt(addr)
@@ -190,10 +196,13 @@ func (c *Cluster) placedBy(objects []placed) (_ fleet.Cluster, complete bool) {
 			}
 			complete = complete && node != ""
 			node = cmp.Or(node, volume.Name, name)
-			next.Nodes[host], zones[node] = node, cmp.Or(zones[node], volume.Zone)
-			if zone := zones[node]; zone != "" && !slices.Contains(next.Zones[zone], node) {
-				next.Zones[zone] = append(next.Zones[zone], node)
-			}
+			zones[node] = cmp.Or(zones[node], volume.Zone)
+			put(host, node)
+		}
+	}
+	for _, host := range slices.Sorted(maps.Keys(c.Nodes)) {
+		if c.config.IsLost(host) { // a stand-in that has been replaced is no home, but its roster may still seat it
+			put(host, c.Nodes[host])
 		}
 	}
 	return next, complete

@@ -15,6 +15,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/protocol/roster"
 )
@@ -66,6 +67,43 @@ func TestAPodHasAPlaceEvenIfItsNodeHasBeenDeleted(t *testing.T) {
 	}
 }
 
+func TestAReplacedStandInKeepsItsPlaceUntilItsSiteReturns(t *testing.T) {
+	c := withANodeLost(t, newFleet(t))
+	first := c.SecondHomes["g0-s0"]
+	c = seeing(t, c, nodeIn("n3", "west"), podOn(podAt(first), "n3"))
+	c, err := c.changed(c.Sites.With("west", fleet.Lost), map[fleet.Voter]fleet.Host{firstVoter: {Name: "n4", Zone: "east"}}, nil)
+	check(t, err)
+	c = seeing(t, c)
+	if got := c.config.HostAt(first); got != (fleet.Host{Name: "n3", Zone: "west"}) {
+		t.Errorf("it is at %v", got)
+	}
+	c, err = c.changed(c.Sites.With("west", fleet.InService), nil, nil)
+	check(t, err)
+	if node, kept := seeing(t, c).Nodes[fleet.HostOf(first)]; kept {
+		t.Errorf("the record still has it on %s", node)
+	}
+}
+
+func TestOpenBugAStandInTakesThePortsThatItsSlotsPodNeeds(t *testing.T) {
+	f, manifests := apply(t)
+	original := get[*apps.StatefulSet](manifests, "g0-s0")
+	set := standInOf(t, withANodeLost(t, f), original)
+	pod, ports := set.Spec.Template.Spec, original.Spec.Template.Spec.Containers[0].Ports
+	clashes := slices.ContainsFunc(pod.Containers[0].Ports, func(p core.ContainerPort) bool { return slices.Contains(ports, p) })
+	openbug.Shows(t, pod.HostNetwork && clashes, "the slot's own pod cannot move to the node of its stand-in")
+}
+
+func standInOf(t *testing.T, c *Cluster, original *apps.StatefulSet) (set apps.StatefulSet) {
+	convert := func(from, to any) {
+		text, err := json.Marshal(from)
+		check(t, err, yaml.UnmarshalStrict(text, to))
+	}
+	var asJSON object
+	convert(original, &asJSON)
+	convert(c.standInFrom(asJSON, firstVoter), &set)
+	return set
+}
+
 func TestAVoterReadsFromItsFolderThatItsNodeIsLost(t *testing.T) {
 	f := newFleet(t)
 	c, path := withANodeLost(t, f), filepath.Join(f.Dir, fleet.ClusterFile)
@@ -87,14 +125,7 @@ func TestAVoterReadsFromItsFolderThatItsNodeIsLost(t *testing.T) {
 func TestAStandInHasItsOwnNameAndTakesNoPlaceFromItsGroup(t *testing.T) {
 	f, manifests := apply(t)
 	c, original := withANodeLost(t, f), get[*apps.StatefulSet](manifests, "g0-s0")
-	convert := func(from, to any) {
-		text, err := json.Marshal(from)
-		check(t, err, yaml.UnmarshalStrict(text, to))
-	}
-	var asJSON object
-	var set apps.StatefulSet
-	convert(original, &asJSON)
-	convert(c.standInFrom(asJSON, firstVoter), &set)
+	set := standInOf(t, c, original)
 
 	pod, host := set.Spec.Template.Spec, fmt.Sprintf("%s-0.%s.%s.svc", set.Name, set.Spec.ServiceName, set.Namespace)
 	if host != fleet.HostOf(c.SecondHomes["g0-s0"]) || !slices.Contains(pod.Containers[0].Args, "--host="+host) {

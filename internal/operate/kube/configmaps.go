@@ -1,8 +1,10 @@
 package kube
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"path/filepath"
 
 	"example.com/muster/internal/config/fleet"
@@ -36,6 +38,12 @@ func readConfigMaps(f *fleet.Config) ([]configMap, error) {
 	return []configMap{
 		{"muster-routes", map[string]string{"routes.pub": routes}}, {"muster", map[string]string{"fleet.toml": settings}},
 	}, failure
+}
+
+// digestOf changes whenever one of the files does.
+func digestOf(all []configMap) string {
+	text, _ := json.Marshal(all) // strings cannot fail, and a map's keys are sorted
+	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
 // NeedsServerSideApply reports whether fleet.toml alone is too large for a plain `kubectl apply`.

@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
+	apps "k8s.io/api/apps/v1"
 	"k8s.io/apimachinery/pkg/api/validation"
 
 	"example.com/muster/internal/lab/require"
@@ -37,5 +40,29 @@ func TestTheFilesOfAThousandGroupsFitAPlainApply(t *testing.T) {
 	pad("fleet.toml", row)
 	if !plain || !NeedsServerSideApply(f) {
 		t.Error("two thousand groups should need a server-side apply, and one thousand not")
+	}
+}
+
+// The operator's pods decide a take-over by their copy of the files, which Kubernetes never updates.
+func TestAnyEditOfTheFilesReplacesTheOperatorsPodsAndNoVoter(t *testing.T) {
+	f, before := apply(t)
+	changed := func() (names []string) {
+		after := decode(t, f, options)
+		for _, object := range after {
+			if set, ok := object.(*apps.StatefulSet); ok && !reflect.DeepEqual(set.Spec, get[*apps.StatefulSet](before, set.Name).Spec) {
+				names = append(names, set.Name)
+			}
+		}
+		before = after
+		return names
+	}
+	if names := changed(); len(names) > 0 {
+		t.Errorf("the same files change %v", names)
+	}
+	for _, name := range []string{"fleet.toml", "routes.pub"} {
+		check(t, os.WriteFile(filepath.Join(f.Dir, name), append(require.File(t, f.Dir, name), '\n'), 0o600))
+		if names := changed(); !slices.Equal(names, []string{"operator"}) {
+			t.Errorf("an edit of %s changes %v", name, names)
+		}
 	}
 }

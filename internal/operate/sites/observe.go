@@ -96,7 +96,7 @@ func (g *Group) looksNew(seen *admin.Group) bool {
 
 // postOf returns the home or the heir's post at which a process runs, or else a new post.
 func (s *Slot) postOf(c *fleet.Config, p admin.Process) *Post {
-	machine := cmp.Or(p.Machine, fleet.HostOf(p.Addr))
+	machine := cmp.Or(p.Machine, c.HostAt(p.Addr).Name)
 	post := &Post{Host: fleet.Host{Name: machine, Zone: cmp.Or(p.Zone, c.ZoneOf(machine))}, Addr: p.Addr}
 	for _, home := range []*Post{&s.Heir, &s.Home, &s.Second} {
 		if home.Addr == p.Addr {

@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/kube"
 	"example.com/muster/internal/store/witness"
 )
@@ -88,4 +90,40 @@ func TestTheNextChangeStopsTheStandInsOfARetiredGroup(t *testing.T) {
 	if !slices.Equal(q.Change.Stop, []fleet.Voter{{Group: 1}}) {
 		t.Errorf("it stops %v", q.Change.Stop)
 	}
+}
+
+func TestASilentHolderThatIsNoHomeIsInTheZoneOfItsNode(t *testing.T) {
+	const host = "g0-s0-abcde-0.stand-ins.core.svc"
+	f, r := inPods(t)
+	r.Cluster.Nodes[host] = "d1"
+	_, l, _ := answered(t, f, r)
+	var seen admin.Group
+	seen.Roster.Seats[0].Voter.Addr = host + ":7000"
+	s := &l.group(0).Slots[0]
+	if s.findHolder(l.config, &seen, 0); !s.Holder.In("z1") {
+		t.Errorf("it is at %v", s.Holder.Host)
+	}
+}
+
+// besideADeadSpare returns a fleet whose first group has stopped, and has a stand-in on d5 that has never run.
+func besideADeadSpare(t *testing.T) (*Layout, *Group) {
+	f, r := inPods(t)
+	_, l, _ := answered(t, f, r)
+	l.each(func(_ *Group, _ int, s *Slot) { s.Home.Activity = Following })
+	l = l.darken("d3", false).darken("d4", false).without("d3", "d4")
+	g := l.group(0)
+	g.Slots[3].Second = Post{Host: fleet.Host{Name: "d5", Zone: "z2"}, Addr: "g0-s3-abcde-0.stand-ins.core.svc:7009"}
+	return l, g
+}
+
+func TestALossThatWaitsForAStandInNamesItsNode(t *testing.T) {
+	l, g := besideADeadSpare(t)
+	_, err := l.NextAfterLoss(g)
+	wantError(t, err, "`muster site lose d5`")
+}
+
+func TestOpenBugAStandInOnADeadSpareNodeIsNotMoved(t *testing.T) {
+	l, g := besideADeadSpare(t)
+	isMoved := slices.ContainsFunc(l.StandIns(), func(s StandIn) bool { return s.Voter == g.voter(3) })
+	openbug.Shows(t, !isMoved, "a second run leaves the stand-in on a node where nothing answers")
 }

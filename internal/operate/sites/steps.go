@@ -57,7 +57,7 @@ func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
 	} else if step := l.firstToWake(g); step.Action != Nothing && (g.awaitsLostVoters() || g.LacksRecord && !g.shape().Commits(l.awake(g))) {
 		return step, nil
 	} else if g.awaitsLostVoters() {
-		return Step{}, errNotServing(g)
+		return Step{}, l.whyNotServing(g)
 	} else if g.LeftOut && g.Condition < Electing {
 		return Step{}, admin.Permanent(couldLose(g.Number))
 	} else if l.needsTakeOver(g) {
@@ -66,7 +66,7 @@ func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
 		return Step{}, admin.Permanent(fmt.Errorf("no witness can vouch for the disks of %v, and maybe of others. "+
 			"`muster recover --all` shows what a restart could lose. After that, run this again", g))
 	} else if g.Condition != Serving || l.lacksWitness(g) {
-		return Step{}, errNotServing(g)
+		return Step{}, l.whyNotServing(g)
 	} else if l.Urgent {
 		return Step{}, nil
 	}
@@ -127,6 +127,14 @@ func (l *Layout) checkRunning(g *Group) error {
 		}
 	}
 	return nil
+}
+
+// whyNotServing also names a silent process. If that is a stand-in, `muster status` would not show it.
+func (l *Layout) whyNotServing(g *Group) error {
+	if silent := l.checkRunning(g); silent != nil {
+		return fmt.Errorf("%w. %w", errNotServing(g), silent)
+	}
+	return errNotServing(g)
 }
 
 // firstToWake names a process that stands by, if there is one.

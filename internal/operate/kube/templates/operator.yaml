@@ -17,8 +17,8 @@ spec:
   template:
     metadata:
       labels: {app: muster-operator}
-      # Files mounted by subPath are never updated, so a resize must restart this pod.
-      annotations: {muster.internal/layout: {{quote .Layout}}}
+      # Files mounted by subPath are never updated, so any change to them must restart this pod.
+      annotations: {muster.internal/config: {{quote .ConfigDigest}}}
     spec:
       {{template "pod-basics" .}}
         {{template "leaves-a-dead-node"}}
