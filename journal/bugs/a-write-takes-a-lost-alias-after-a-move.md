@@ -51,3 +51,15 @@ That makes more calls wait for a probe during a resize. So one that a move has o
 A voter of release 7 answers that question with 0, so the fix works once the alias's group is upgraded.
 
 **Test.** `TestAWriteReportsALossInAGroupThatItsHashSlotOnlyPassedThrough`.
+
+## There and back
+
+**Found by** a tester (a model) of the last fix, through the proxy, in six runs of nine.
+
+**How it showed.** A hash slot moved to a group that lost it, and then came back. An idle proxy gave the lost session's alias to another key, and only its next call reported the loss.
+
+**Cause.** The probe went on the client's old connection, whose continuity the returning parcel had ended. The voter closes such a connection before any other answer, but it answered `SESSION.POSITION`, and any answer passes a probe.
+
+**Fix.** It closes the connection in place of that verdict too. The client then connects again, and has its writes judged. A voter of release 7 still answers.
+
+**Test.** `frontend.TestAConnectionGetsNoVerdictFromALaterContinuity`.

@@ -95,12 +95,14 @@ func (c *Conn) judgePosition(call *resp.Call) {
 	reply.burst.keep(int(unsafe.Sizeof(*reply.burst)))
 	c.positions.awaited++
 	write := voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}
-	answer := func(j voter.Judgement, refusal *voter.Refusal) {
+	answer := func(j voter.Judgement, judgedIn voter.Continuity, refusal *voter.Refusal) {
 		switch {
 		case refusal != nil:
 			askToResend(reply.Encoder, hashSlot, refusal)
 		case j.Verdict == voter.NotServed:
 			c.redirect(reply.Encoder, hashSlot)
+		case !c.closed && c.outlived(judgedIn):
+			c.abort() // any answer tells the client that its earlier verdicts still hold
 		case withPosition:
 			reply.Array(2)
 			reply.Text(string(j.Verdict))
@@ -112,12 +114,13 @@ func (c *Conn) judgePosition(call *resp.Call) {
 		reply.finish()
 	}
 	s.cfg.Positions.Judge(write, withPosition, func(j voter.Judgement, refusal *voter.Refusal) {
+		judgedIn := s.cfg.Positions.Continuity()
 		if inCall {
-			answer(j, refusal)
+			answer(j, judgedIn, refusal)
 			return
 		}
 		s.home.tell(c, func() {
-			answer(j, refusal)
+			answer(j, judgedIn, refusal)
 			c.settle()
 		})
 	})

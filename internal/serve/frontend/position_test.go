@@ -10,11 +10,12 @@ import (
 
 // slowJudge gives its verdicts a round at a time.
 type slowJudge struct {
-	waiting []func(voter.Judgement, *voter.Refusal)
+	waiting    []func(voter.Judgement, *voter.Refusal)
+	continuity voter.Continuity
 }
 
-func (*slowJudge) Position() history.Position   { return history.Position{} }
-func (*slowJudge) Continuity() voter.Continuity { return voter.Continuity{} }
+func (*slowJudge) Position() history.Position     { return history.Position{} }
+func (j *slowJudge) Continuity() voter.Continuity { return j.continuity }
 
 func (j *slowJudge) Judge(_ voter.Write, _ bool, done func(voter.Judgement, *voter.Refusal)) {
 	j.waiting = append(j.waiting, done)
@@ -39,5 +40,22 @@ func TestTheGoClientsVerdictsShareRounds(t *testing.T) {
 	}
 	if replies := len(show(w.read())); replies != 600 || !slices.Equal(rounds, []int{256, 256, 88}) {
 		t.Errorf("%d verdicts took rounds of %v", replies, rounds)
+	}
+}
+
+func TestAConnectionGetsNoVerdictFromALaterContinuity(t *testing.T) {
+	for _, setbacks := range []uint64{0, 1} {
+		judge := new(slowJudge)
+		s, b := newService(1, Config{Positions: judge})
+		w := dial(s)
+		w.arrive(frame("CLIENT", "POSITIONS"))
+		w.read()
+		w.arrive(frame("SESSION.POSITION", "0:1-0000000000000000-1-1", "7"))
+		judge.continuity.Setbacks = setbacks
+		judge.waiting[0](voter.Judgement{Verdict: history.Held}, nil)
+		w.serve(b)
+		if replies := show(w.read()); (len(replies) == 0) != (setbacks > 0) || w.closed != (setbacks > 0) {
+			t.Errorf("after %d setbacks it gets %q, and is closed: %v", setbacks, replies, w.closed)
+		}
 	}
 }
