@@ -136,6 +136,8 @@ func (o *Outbox) try(ctx context.Context, n Notice) bool {
 		o.Count(Delivered)
 	case errors.Is(err, sbi.ErrRefused):
 		o.Lost(Loss{Refused, fmt.Sprintf("%s: %v", n.host(), err), 1})
+	case errors.Is(ctx.Err(), context.Canceled): // through no fault of the callback
+		return false
 	default:
 		o.Warn("a callback has failed, and will be tried again", "host", n.host(), "error", err)
 		return false

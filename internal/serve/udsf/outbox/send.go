@@ -3,6 +3,7 @@ package outbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -163,7 +164,7 @@ func (o *Outbox) tryPromptly(ctx context.Context, n Notice) bool {
 		return false
 	}
 	settled := o.try(ctx, n)
-	if !settled && ctx.Err() != nil {
+	if !settled && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		if _, already := o.shunned.Swap(host, true); !already {
 			time.AfterFunc(shunTime, func() { o.shunned.Delete(host) })
 		}
