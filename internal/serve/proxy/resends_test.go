@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/serve/frontend/resp"
 )
 
@@ -60,6 +61,24 @@ func TestATransactionThatDiffersInAnyCommandDoesNotTakeAResendsError(t *testing.
 			resender.expect("+OK", "+QUEUED", "+QUEUED", "-ERR RESENT...")
 		})
 	}
+}
+
+// The second program has never sent the write before, and hangs up before any reply, so it does not see the refusal.
+func TestOpenBugANewWriteThatLooksLikeAResendIsDroppedUnseen(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		var applied atomic.Int32
+		outage := make(chan struct{})
+		s.automatic = func(string) (string, error) {
+			<-outage
+			applied.Add(1)
+			return ":1\r\n", nil
+		}
+		s.giveUpOn("INCR n")
+		s.giveUpOn("INCR n", "INCR other")
+		close(outage)
+		time.Sleep(time.Second)
+		openbug.Shows(s, applied.Load() == 2, "%d of three writes were applied", applied.Load())
+	})
 }
 
 func TestAResendAfterAShortTimeoutIsRefused(t *testing.T) {
