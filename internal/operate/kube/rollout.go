@@ -51,7 +51,7 @@ func (r *Rollout) Run(ctx context.Context) error {
 	}
 	pods = slices.DeleteFunc(pods, func(p pod) bool { return r.isVacant(p.Voter) })
 	for _, site := range r.cluster.Sites.That(fleet.Lost) {
-		fmt.Fprintf(r.Out, "%s is lost, so its pods are left out. Run this again once it has returned.\n", site)
+		fmt.Fprintf(r.Out, "%s is lost, so its pods may be left out. Run this again once it has returned.\n", site)
 	}
 	if !r.DryRun { // that comes first, since the plan needs an operator's pod
 		if err := r.updateTheRest(ctx); err != nil {
@@ -192,6 +192,8 @@ func (r *Rollout) replace(ctx context.Context, wave []pod, watch time.Duration) 
 		return 0, err
 	} else if err := r.cluster.copyToStandIns(ctx, standIns); err != nil {
 		return 0, err
+	} else if err := r.until(ctx, func(ctx context.Context) error { return r.renewLostPods(ctx, standIns) }); err != nil {
+		return 0, err
 	}
 	var old, fresh []podState
 	if err := r.until(ctx, func(ctx context.Context) (err error) {
@@ -214,6 +216,25 @@ func (r *Rollout) replace(ctx context.Context, wave []pod, watch time.Duration) 
 		return len(old), err
 	}
 	return len(old), r.watch(ctx, wave, fresh, watch)
+}
+
+// renewLostPods deletes the outdated pods that some stand-ins have relieved, so that they come back in the new form.
+// An upgrade can be finished without them, and their groups would then refuse the old build. It does not wait, since their nodes may be down.
+func (r *Rollout) renewLostPods(ctx context.Context, standIns []fleet.Voter) error {
+	for _, v := range standIns {
+		p := pod{Voter: v}
+		states, err := podsOf(ctx, namespaceOf(v, r.namespace), fmt.Sprintf("app=muster,%s=%d", p.Kind(), p.Number()))
+		if err != nil {
+			return err
+		}
+		home := podAt(r.Fleet.Addr(v.Group, v.Slot))
+		// One that is ready may hold the slot again, if `muster site return` has begun.
+		states = slices.DeleteFunc(states, func(s podState) bool { return s.name != home || !s.outdated || s.trouble == "" })
+		if err := startRemoving(ctx, states...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // watch checks that the same processes still serve after some time.

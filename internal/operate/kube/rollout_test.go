@@ -2,7 +2,11 @@ package kube
 
 import (
 	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
@@ -64,5 +68,23 @@ func TestARolloutBesideALostZoneNeedsOnlyOneOperatorsPod(t *testing.T) {
 		if stuck, err := judgeOperators(c.states, c.hasLostSite); !slices.Equal(stuck, c.stuck) || (err == nil) != c.isDone {
 			t.Errorf("%+v: it deletes %v, and says %v", c, stuck, err)
 		}
+	}
+}
+
+func TestARolloutDeletesTheOldPodsThatStandInsHaveRelieved(t *testing.T) {
+	var items []string
+	for slot, s := range []struct{ revision, ready string }{{"old", "False"}, {"old", "True"}, {"new", "False"}, {"old", "False"}} {
+		items = append(items, fmt.Sprintf(`{"kind": "StatefulSet", "metadata": {"name": "g0-s%d"}, "spec": {"replicas": 1}, "status": {"updateRevision": "new"}},
+			{"metadata": {"name": "g0-s%[1]d-0", "labels": {"controller-revision-hash": %q}}, "status": {"conditions": [{"type": "Ready", "status": %q}]}}`,
+			slot, s.revision, s.ready))
+	}
+	dir := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\nif [ $1 = get ]; then echo '{\"items\": [%s]}'; else echo \"$*\" >>\"$PATH/changes\"; fi\n", strings.Join(items, ","))
+	check(t, os.WriteFile(filepath.Join(dir, "kubectl"), []byte(script), 0o700))
+	t.Setenv("PATH", dir)
+	r := Rollout{Fleet: newFleet(t), namespace: "core"}
+	check(t, r.renewLostPods(t.Context(), []fleet.Voter{{Slot: 0}, {Slot: 1}, {Slot: 2}}))
+	if got := string(require.File(t, dir, "changes")); got != "delete pod --ignore-not-found --wait=false -n core g0-s0-0\n" {
+		t.Errorf("it runs %q", got)
 	}
 }
