@@ -23,8 +23,8 @@ Three more were found while fixing those.
 | Take the newest lapse, with its deadline | Built, and dropped: one program's resend then shortens the five seconds of another's |
 
 **Cost.** If a shared connection closes in a stall of 100 ms, an honest twin of each of its unanswered writes can be refused once, unseen if its own program reads no replies.
-Such a stall needs no outage, since a connection also waits for the writes of one that has hung up. A program sent a backlog of the same `INCR` on one connection after another, and closed each without waiting. It had 249 of 1,200 refused, where it had none before. Programs that waited for their replies, or sent `QUIT`, had none.
-Release 7 promised to apply such writes, so that is a known issue (`proxy.TestOpenBugANewWriteThatLooksLikeAResendIsDroppedUnseen`). [No rule tells the two apart](a-librarys-resend-counted-twice.md#no-fix-exists-for-what-is-left).
+At first such a stall needed no outage, since a connection also waits for the writes of one that has hung up. A program sent a backlog of the same `INCR` on one connection after another, and closed each without waiting. It had 249 of 1,200 refused, where it had none before. Programs that waited for their replies, or sent `QUIT`, had none. [That is fixed](a-loaders-writes-were-refused-unseen.md).
+Release 7 promised to apply all such writes, so the rest is a known issue (`proxy.TestOpenBugANewWriteThatLooksLikeAResendIsDroppedUnseen`). [No rule tells the two apart](a-librarys-resend-counted-twice.md#no-fix-exists-for-what-is-left).
 Each batch of replies reads the clock, and each read of a socket takes the outbox's lock.
 
 **Tests.** `proxy.TestAResendIsRefusedThoughItsProgramWasNeverSilent`, and the others in its file.

@@ -38,6 +38,7 @@ type departure struct {
 	allStarted chan struct{}
 	// progressAt is when a connection that it was waiting for was last seen to get an answer.
 	progressAt atomic.Pointer[time.Time]
+	progress   progress // progress.go
 	survey     survey
 	// bequest is set whether or not it has departed. See bequests.go.
 	bequest atomic.Pointer[bequest]
@@ -115,6 +116,8 @@ type precedence struct {
 	onlyOnKeys bool
 	// passes, if set, is left out too.
 	passes *bequest
+	// isNext, if set, reports whether the earlier commands of its own connection have ended. See progress.go.
+	isNext func() bool
 }
 
 // precedenceIn is for a command that is being handled now.
@@ -183,6 +186,8 @@ func (c *conn) awaitDeparted(ctx context.Context, p precedence, writes bool) err
 		if other == nil {
 			return nil
 		}
+		wait := &departedWait{other, p.isNext}
+		c.departure.progress.beginWait(wait)
 		// Some writes cease to be obstacles before they end: see tours.go.
 		isSame := func() bool { _, now := q.obstacle(p); return now == changed }
 		for answered := other.answered.Load(); !isClosed(changed) && isSame(); {
@@ -190,9 +195,11 @@ func (c *conn) awaitDeparted(ctx context.Context, p precedence, writes bool) err
 			case <-changed:
 			case <-time.After(min(c.server.moment(), probeTime)):
 			case <-c.whole.Done():
+				c.departure.progress.endWait(wait)
 				return errAbandoned
 			case <-over:
 				if !c.hasDeparted() || last.Err() != nil {
+					c.departure.progress.endWait(wait)
 					return errBehindDeparted
 				}
 				over = last.Done()
@@ -203,6 +210,7 @@ func (c *conn) awaitDeparted(ctx context.Context, p precedence, writes bool) err
 				c.departure.progressAt.Store(new(time.Now()))
 			}
 		}
+		c.departure.progress.endWait(wait)
 	}
 }
 
@@ -254,7 +262,7 @@ func (c *conn) queueBehindDeparted(r *request) (err error) {
 	if first := (precedence{upTo: p.upTo, hashSlots: p.hashSlots, onlyUnstarted: true}); q.holdUp(first) {
 		ctx, done := c.untilOverdue(r.ctx, r.due, r.hashSlots)
 		c.holdUpReader(func() {
-			first.passes = c.passBequest(ctx, r, first)
+			first.passes, first.isNext = c.passBequest(ctx, r, first), c.jobs.isEmpty
 			err = c.awaitDeparted(ctx, first, r.writes)
 		})
 		done()
@@ -269,8 +277,12 @@ func (c *conn) queueBehindDeparted(r *request) (err error) {
 
 // awaitTurnIn is a job's wait. It ends early only if the connection breaks, after which nothing is sent.
 // The reader has already waited for the writes that go everywhere, or has passed them.
-func (c *conn) awaitTurnIn(hashSlots []int, r *request, earlier []*job) {
-	_ = c.awaitDeparted(context.Background(), precedence{upTo: r.behind, hashSlots: hashSlots, onlyOnKeys: true}, false)
+func (c *conn) awaitTurnIn(hashSlots []int, r *request, earlier []*job, before *job) {
+	if r.behind != 0 {
+		isOpen := func(j *job) bool { return j != nil && !isClosed(j.ended) }
+		isNext := func() bool { return !isOpen(before) && !slices.ContainsFunc(earlier, isOpen) }
+		_ = c.awaitDeparted(context.Background(), precedence{upTo: r.behind, hashSlots: hashSlots, onlyOnKeys: true, isNext: isNext}, false)
+	}
 	awaitJobs(earlier...)
 }
 

@@ -120,7 +120,7 @@ func (l *lone) deliver() {
 		return
 	}
 	c.solo.lone = nil
-	c.answered.Add(1)
+	c.noteAnswer()
 	l.room.release()
 	c.out.sendAtOnce(inProtocol(l.resp3, l.command, c.conclude(l.reply, nil)))
 	l.command.seconds.Observe(time.Since(l.began).Seconds())

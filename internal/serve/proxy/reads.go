@@ -123,7 +123,7 @@ func (c *conn) sendRead(ctx context.Context, read func() ([]byte, error)) ([]byt
 		_, wasTried := errors.AsType[*client.GroupError](err)
 		switch {
 		case err == nil:
-			c.answered.Add(1)
+			c.noteAnswer()
 			return reply, nil
 		case errors.Is(err, client.ErrLost): // the news must not wait for the command's other parts
 			c.server.reportLoss(err)

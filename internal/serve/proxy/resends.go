@@ -128,7 +128,7 @@ type lapse struct{ deadline time.Time }
 type parting struct {
 	once    sync.Once
 	owed    bool // a command had no reply yet
-	stalled bool // and none had been sent for shortestPatience
+	stalled bool // and none had been sent for shortestPatience, nor was it waiting in a queue that moved
 }
 
 // parting must not be called before that end.
@@ -136,7 +136,8 @@ func (c *conn) parting() *parting {
 	p := &c.departure.parting
 	p.once.Do(func() {
 		heldUp := c.heldUp.Load()
-		p.owed, p.stalled = heldUp || !c.jobs.isEmpty(), c.out.stalledFor(heldUp) >= shortestPatience
+		p.owed = heldUp || !c.jobs.isEmpty()
+		p.stalled = c.out.stalledFor(heldUp) >= shortestPatience && !c.departure.progress.isMoving(map[*conn]bool{})
 	})
 	return p
 }
@@ -271,6 +272,7 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 		return false
 	}
 	if surveys := c.precedenceIn(nil); s.departures.holdUp(surveys) {
+		surveys.isNext = c.jobs.isEmpty
 		c.holdUpReader(func() { _ = c.awaitDeparted(c.whole, surveys, true) })
 	}
 	if !s.givenUp.has(print, c.onset()) {
