@@ -77,6 +77,23 @@ A witness's leader said that there was no first zone to count on the word of its
 
 **Cost.** Two bytes in those replies, in two zones only. Automatic roll calls and new records wait while such a leader lacks that quorum.
 
-**What is left,** by reading. Voters of release 7 say nothing. And a leader with such a file does not mark an empty disk that it seats in the first zone as unvouched.
+**What is left,** by reading. Voters of release 7 say nothing.
 
 **Tests.** `TestAWitnessLeaderWithAnOldFileDoesNotReviveAZoneThatWasGivenUp` and `TestAWitnessForgetsTheFirstZoneOnceAQuorumHas`, each with a mutant.
+
+## The same mistake in seating and in roll calls
+**Found by** reading, and then shown in the simulator by a second reader (a model). It has not been tried on real processes.
+
+**How it showed.** The west had been given up, and one process had a file that named no first zone. In each of three ways a restored data disk then founded an era beside the west's old witnesses.
+
+| that process | its mistake | now |
+|---|---|---|
+| a witness's leader | It seated empty disks in the east without marking them as unvouched, and cleared the mark of one that restarted | While `mayLackFirstZone` holds, it marks every claimant but a vouched voter that restarts at its own address |
+| a witness's coordinator | The same, in a roll call | The same, if any respondent says that its file names a first zone |
+| a data group's coordinator | It counted no data disks as missing, so one restored disk of each witness was enough | It needs two, if a witness's reply names a first zone |
+
+**Not chosen.** Marking such voters in every fleet needs no word from anyone, but would add entries to every witness's log.
+
+**Cost.** One field in a witness's answer to a survey, in two zones only, which release 7 ignores. If all of a group's hosts in the first zone are marked lost, and one of a witness's two there is down, the group now needs `recover` to restart.
+
+**Tests.** `internal/lab/sim/oldplaces_test.go` has a scenario for each row, and each has a mutant.

@@ -38,4 +38,7 @@ No test has lost a step or a check.
 | a leader with long rounds is not busy | chance: about one seed in three caught it | a new unit test |
 | a leader is blamed for hold-ups that all share | by reading, shared hold-ups also widen the leader's leeway | a new unit test |
 
-This awaits a second reader.
+**Second reading** (another model), by reading only:
+- The glimpses are as strict, but for the histories that were wrongly refused. One can fill in only a stamp that the model does not know, and changes no value, owner or existence.
+- The repeats of a `recover` are **lighter**, as is said above, and only on a slow disk. The old run hid no loss, but it did show a real delay, which no test now shows.
+- The mutants' tests only gain cases or names. `latchesBesideASleeper` now waits 5 s, so it no longer tries a kill straight after the restarts, when the leader has nothing to refuse.

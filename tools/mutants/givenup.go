@@ -42,6 +42,15 @@ var givenUpMutants = []mutant{
 	{"a witness's leader has no first zone on its own file's word", "TestAWitnessLeaderWithAnOldFileDoesNotReviveAZoneThatWasGivenUp", []edit{
 		{"protocol/voter/firstzone.go", "if l.mayLackFirstZone() {", "if false {"},
 	}},
+	{"a witness's leader with an old file vouches for an empty disk", "TestAWitnessLeaderWithAnOldFileVouchesForNoEmptyDisk", []edit{
+		{"protocol/voter/firstzone.go", "nil && l.mayLackFirstZone()", "nil && false"},
+	}},
+	{"a witness's coordinator with an old file vouches for an empty disk", "TestAWitnessCoordinatorWithAnOldFileVouchesForNoEmptyDisk", []edit{
+		{firstZoneFile, "return r.NamesFirstZone", "return false"},
+	}},
+	{"a coordinator with an old file needs one disk of the first zone", "TestACoordinatorWithAnOldFileNeedsTwoWitnessVotersInTheFirstZone", []edit{
+		{firstZoneFile, " || inFirstZone == nil && s.witnessNamesFirstZone()", ""},
+	}},
 	{"a dead voter's old file holds a witness back", "TestAWitnessForgetsTheFirstZoneOnceAQuorumHas", []edit{
 		{"protocol/voter/firstzone.go", " && !l.Roster.Shape().Commits(without)", ""},
 	}},

@@ -35,7 +35,7 @@ func (v *Verdict) doubtFirstZone(s *Survey, best *roster.Roster, inFirstZone fun
 			}
 		}
 	}
-	if current < there {
+	if current < there || inFirstZone == nil && s.witnessNamesFirstZone() { // a file that names none may be old
 		v.FirstZoneNeeds = min(firstZoneQuorum-current, roster.SpareSlots)
 	}
 	for _, w := range slices.Sorted(maps.Keys(s.Readings)) {
@@ -45,11 +45,27 @@ func (v *Verdict) doubtFirstZone(s *Survey, best *roster.Roster, inFirstZone fun
 	}
 }
 
+func (s *Survey) witnessNamesFirstZone() bool {
+	for _, reading := range s.Readings {
+		if reading == nil {
+			continue
+		}
+		if _, crossed := reading.FirstZone(); crossed {
+			return true
+		}
+	}
+	return false
+}
+
 // markUnvouched keeps a witness's roll call from turning an empty disk into one that speaks for the first zone.
-func (v *Verdict) markUnvouched(best *roster.Roster, policy Policy) {
+func (v *Verdict) markUnvouched(s *Survey, best *roster.Roster, policy Policy) {
+	isUnvouched := policy.Places.IsUnvouched
+	if policy.Places.InFirstZone == nil && slices.ContainsFunc(s.Respondents, func(r Respondent) bool { return r.NamesFirstZone }) {
+		isUnvouched = roster.MayBeUnvouched
+	}
 	for slot, c := range v.Chosen {
 		if c != nil && !policy.NeedsRecords {
-			c.Unvouched = policy.Places.IsUnvouched(c.Process, &best.Seats[slot], c.Condition == Current)
+			c.Unvouched = isUnvouched(c.Process, &best.Seats[slot], c.Condition == Current)
 		}
 	}
 }

@@ -21,3 +21,9 @@ func (p Places) SpeaksForFirstZone(o Occupant) bool {
 func (p Places) IsUnvouched(heir Process, seat *Seat, hasItsDisk bool) bool {
 	return p.InFirstZone != nil && p.InFirstZone(heir) && !(hasItsDisk && p.SpeaksForFirstZone(seat.Successor()))
 }
+
+// MayBeUnvouched is IsUnvouched for a process whose file names no first zone, though another's does. Any address may be there.
+func MayBeUnvouched(heir Process, seat *Seat, hasItsDisk bool) bool {
+	last := seat.Successor()
+	return !hasItsDisk || last.Unvouched || last.Addr != heir.Addr
+}

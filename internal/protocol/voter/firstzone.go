@@ -49,7 +49,11 @@ func (l *leader) mayLackFirstZone() bool {
 
 // admitsUnvouched reports whether a contest's claimant is to be marked so.
 func (l *leader) admitsUnvouched(c *contest, seat *roster.Seat) bool {
-	return witness.Is(l.cfg.Group) && c.basis != roster.Replacement && l.cfg.Places.IsUnvouched(c.claimant.Process, seat, c.basis == roster.Restart)
+	isUnvouched := l.cfg.Places.IsUnvouched
+	if l.cfg.Places.InFirstZone == nil && l.mayLackFirstZone() {
+		isUnvouched = roster.MayBeUnvouched
+	}
+	return witness.Is(l.cfg.Group) && c.basis != roster.Replacement && isUnvouched(c.claimant.Process, seat, c.basis == roster.Restart)
 }
 
 // mayVouch reports whether some voter is unvouched, and a group has had a receipt since the last was seated.

@@ -73,7 +73,7 @@ func (s *survey) add(from roster.Process, a *message.Answer) {
 	s.inquiry.includeRoster(a.Storage.Roster)
 	s.Respondents = append(s.Respondents, evidence.Respondent{
 		Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless,
-		Stranded: a.Stranded, FailedFoundings: a.FailedFoundings, Memory: a.Memory, Owners: a.Owners, Named: a.Named, InService: a.InService,
+		Stranded: a.Stranded, FailedFoundings: a.FailedFoundings, Memory: a.Memory, Owners: a.Owners, Named: a.Named, InService: a.InService, NamesFirstZone: a.NamesFirstZone,
 	})
 	s.askEveryone()
 }
