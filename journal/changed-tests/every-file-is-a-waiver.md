@@ -6,4 +6,4 @@ That flag is gone, and so are both tests, and the mutant that patched it. Withou
 
 **Second reading** (another model): as strict for the voter, which now needs a quorum's word whatever its file says, so no file is left for the first test to tell apart. The test that is left has the same steps and assertions.
 
-A third reader (a model) agrees. Once the flag was gone, the two scenarios differed in no step. What `"async"` does to a file's far voters was checked by neither.
+A third reader (a model) agrees. Once the flag was gone, the two scenarios differed in no step.
