@@ -15,12 +15,7 @@ import (
 func besideAZoneThatWasGivenUp(t *testing.T, script func(z *twoZones) (restored *Process)) {
 	t.Parallel()
 	play(t, scriptSeeds(), func(w *World) {
-		z := newTwoZones(w)
-		z.cutApart()
-		z.giveUpWest()
-		era := z.Roster().Era
-		kill(z.east...)
-		z.mendLink()
+		z, era := onlyTheGivenUpWestRuns(w)
 		restored := script(z)
 		z.nobodyLeadsBefore(era, 20*second)
 		waitsBecause(z.World, restored, "first zone")

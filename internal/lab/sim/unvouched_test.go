@@ -9,6 +9,17 @@ import (
 	"example.com/muster/internal/protocol/voter"
 )
 
+// onlyTheGivenUpWestRuns returns the era in which the east went on alone, before it was switched off.
+func onlyTheGivenUpWestRuns(w *World) (*twoZones, uint64) {
+	z := newTwoZones(w)
+	z.cutApart()
+	z.giveUpWest()
+	era := z.Roster().Era
+	kill(z.east...)
+	z.mendLink()
+	return z, era
+}
+
 // emptyKeepers starts each witness's eastern voters on empty disks, once they are down.
 func (z *twoZones) emptyKeepers() (empty []*Process) {
 	for _, i := range onHosts(0, 2) {
@@ -28,12 +39,7 @@ func (z *twoZones) keepersServe(keepers ...*Process) {
 // The old witnesses have a quorum in the west, so they can seat any empty process in the east, an heir or a new disk.
 func TestEmptyDisksDoNotReviveAZoneThatWasGivenUp(t *testing.T) {
 	play(t, scriptSeeds(), func(w *World) {
-		z := newTwoZones(w)
-		z.cutApart()
-		z.giveUpWest()
-		era := z.Roster().Era
-		kill(z.east...)
-		z.mendLink()
+		z, era := onlyTheGivenUpWestRuns(w)
 		var restored *Process
 		for i := range easternSlots { // so that one voter of each witness would do
 			restored = z.east[i].RestartOn(z.old[i])
