@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -206,4 +207,23 @@ func TestANodeTakesOnlyTheVotersThatTheManifestsAllowThere(t *testing.T) {
 	}; !slices.Equal(got, want) {
 		t.Errorf("got %+v", got)
 	}
+}
+
+func TestOpenBugAReplacedStandInIsNotDeleted(t *testing.T) {
+	c := withANodeLost(t, newFleet(t))
+	former := setAt(c.SecondHomes["g0-s0"])
+	c, err := c.changed(c.Sites, map[fleet.Voter]fleet.Host{firstVoter: {Name: "n3", Zone: "east"}}, nil)
+	check(t, err)
+	dir := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\necho $1 >>\"$PATH/verbs\"\nif [ $1 = get ]; then echo %s %s; fi\n", former, setAt(c.SecondHomes["g0-s0"]))
+	check(t, os.WriteFile(filepath.Join(dir, "kubectl"), []byte(script), 0o700))
+	t.Setenv("PATH", dir)
+	check(t, c.Change(t.Context(), c.Sites, nil, nil)) // as at the end of a zone's return
+	openbug.Shows(t, !bytes.Contains(require.File(t, dir, "verbs"), []byte("delete")), "%s runs on, and is not in the record", former)
+}
+
+func TestOpenBugARolloutBesideALostZoneGivesUpItsLastOperatorsPod(t *testing.T) {
+	serving, untried := podState{name: "operator-0", outdated: true}, podState{name: "operator-1", trouble: "Pending", unschedulable: true}
+	deleted, _ := judgeOperators([]podState{serving, untried}, true)
+	openbug.Shows(t, slices.Contains(deleted, serving), "the only pod that runs is deleted before any has run the new image")
 }

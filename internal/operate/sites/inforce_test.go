@@ -181,3 +181,27 @@ func TestALossIsNotDoneBeforeItsLastStandInsServe(t *testing.T) {
 		wantError(f.T, err, ":9000")
 	})
 }
+
+func TestSeveralSitesAreLostAtOnceUnlessThatTakesAPlan(t *testing.T) {
+	for _, c := range []struct {
+		lost    fleet.Sites
+		more    []string
+		refused bool
+	}{
+		{fleet.Sites{"west": fleet.Lost}, []string{"127.0.0.4", "127.0.0.5"}, false},
+		{fleet.Sites{"west": fleet.Lost}, []string{"127.0.0.3", "127.0.0.4"}, true},
+		{nil, []string{"west", "127.0.0.4"}, true},
+	} {
+		withCrossedGroup(t, func(f *admintest.Fleet, o *Operator) {
+			f.Config.Sites = c.lost
+			f.Edit = func(s *adminapi.Status) bool { return s.Slot < 3 && !slices.Contains(c.more, fmt.Sprint("127.0.0.", s.Slot+1)) }
+			_, err := o.LoseAll(f.T.Context(), c.more...)
+			if c.refused {
+				wantError(f.T, err, "one site at a time")
+			}
+			if isRecorded := f.Config.Sites[c.more[0]] == fleet.Lost; isRecorded == c.refused {
+				f.T.Errorf("losing %v leaves %v, and gives %v", c.more, f.Config.Sites, err)
+			}
+		})
+	}
+}

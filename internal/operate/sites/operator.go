@@ -93,16 +93,7 @@ func (o *Operator) Lose(ctx context.Context, site string) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	l = l.with(site, fleet.Lost)
-	if l.hasLostOneOfTwo() {
-		l, err = o.goOnAlone(ctx, l, site)
-	}
-	if err != nil {
-		return nil, err
-	}
-	o.urgent, l.Urgent = false, false
-	_, err = o.makeUpFor(ctx, l, site)
-	return o.inForce(ctx, err)
+	return o.doWithout(ctx, l.with(site, fleet.Lost), site)
 }
 
 // LoseAll is Lose for several sites, as when a witness lacks more than one host. Losing each alone would wait for the others.
@@ -113,11 +104,25 @@ func (o *Operator) LoseAll(ctx context.Context, sites ...string) (*Layout, error
 	l, err := o.lookAtLoss(ctx, sites...)
 	if err != nil {
 		return nil, err
-	} else if after := l.without(sites...); !after.hasLostOneOfTwo() {
-		_, err = o.makeUpFor(ctx, after, strings.Join(sites, " "))
-		return o.inForce(ctx, err)
 	}
-	return nil, errors.New("a whole zone of two is lost by a plan, so name just one site at a time")
+	after := l.without(sites...)
+	if after.hasLostOneOfTwo() && !l.hasLostOneOfTwo() || after.lacksMajority() {
+		return nil, errors.New("going on in one of two zones takes a plan, so name just one site at a time")
+	}
+	return o.doWithout(ctx, after, strings.Join(sites, " "))
+}
+
+// doWithout takes the fleet to a layout in which a site is lost.
+func (o *Operator) doWithout(ctx context.Context, l *Layout, site string) (_ *Layout, err error) {
+	if l.hasLostOneOfTwo() {
+		l, err = o.goOnAlone(ctx, l, site)
+	}
+	if err != nil {
+		return nil, err
+	}
+	o.urgent, l.Urgent = false, false
+	_, err = o.makeUpFor(ctx, l, site)
+	return o.inForce(ctx, err)
 }
 
 // goOnAlone returns once every group serves in the zone that is left.
