@@ -1,7 +1,6 @@
 package kube
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -209,17 +208,15 @@ func TestANodeTakesOnlyTheVotersThatTheManifestsAllowThere(t *testing.T) {
 	}
 }
 
-func TestOpenBugAReplacedStandInIsNotDeleted(t *testing.T) {
-	c := withANodeLost(t, newFleet(t))
-	former := setAt(c.SecondHomes["g0-s0"])
-	c, err := c.changed(c.Sites, map[fleet.Voter]fleet.Host{firstVoter: {Name: "n3", Zone: "east"}}, nil)
-	check(t, err)
-	dir := t.TempDir()
-	script := fmt.Sprintf("#!/bin/sh\necho $1 >>\"$PATH/verbs\"\nif [ $1 = get ]; then echo %s %s; fi\n", former, setAt(c.SecondHomes["g0-s0"]))
-	check(t, os.WriteFile(filepath.Join(dir, "kubectl"), []byte(script), 0o700))
+func TestStoppingFormerStandInsSparesThePresentOne(t *testing.T) {
+	c, dir := withANodeLost(t, newFleet(t)), t.TempDir()
+	check(t, os.WriteFile(filepath.Join(dir, "kubectl"), []byte("#!/bin/sh\necho \"$*\" >>\"$PATH/calls\"\n"), 0o700))
 	t.Setenv("PATH", dir)
-	check(t, c.Change(t.Context(), c.Sites, nil, nil)) // as at the end of a zone's return
-	openbug.Shows(t, !bytes.Contains(require.File(t, dir, "verbs"), []byte("delete")), "%s runs on, and is not in the record", former)
+	check(t, c.StopFormerStandIns(t.Context(), []fleet.Voter{{Slot: 1}}), c.StopFormerStandIns(t.Context(), []fleet.Voter{firstVoter}))
+	want := "delete statefulset --wait=false -n core -l app=muster,stand-in in (g0-s0) --field-selector metadata.name!=" + setAt(c.SecondHomes["g0-s0"])
+	if got := string(require.File(t, dir, "calls")); got != want+"\n" {
+		t.Errorf("it runs %q", got)
+	}
 }
 
 func TestOpenBugARolloutBesideALostZoneGivesUpItsLastOperatorsPod(t *testing.T) {

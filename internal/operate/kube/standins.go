@@ -159,6 +159,23 @@ func (c *Cluster) stopStandIns(ctx context.Context, voters []fleet.Voter) error 
 	return nil
 }
 
+// StopFormerStandIns frees the ports and memory of those that have been replaced. Each of the slots must serve at its second home.
+// Their volumes stay until the slot returns home.
+func (c *Cluster) StopFormerStandIns(ctx context.Context, voters []fleet.Voter) error {
+	voters = slices.DeleteFunc(slices.Clone(voters), func(v fleet.Voter) bool { return c.config.SecondHome(v) == "" })
+	var spared []string
+	for _, v := range voters {
+		spared = append(spared, "metadata.name!="+setAt(c.config.SecondHome(v)))
+	}
+	for namespace, names := range c.namesOf(voters) {
+		if _, err := kubectl(ctx, nil, "delete", "statefulset", "--wait=false", "-n", namespace,
+			"-l", "app=muster,"+anyOf(standInLabel, names), "--field-selector", strings.Join(spared, ",")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // namesOf returns the names of some voters, by namespace.
 func (c *Cluster) namesOf(voters []fleet.Voter) map[string][]string {
 	names := map[string][]string{}

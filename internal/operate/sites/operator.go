@@ -226,7 +226,7 @@ func (o *Operator) Return(ctx context.Context, site string) (*Layout, error) {
 	} else if err := l.CheckWritesSafe(site); err != nil {
 		return nil, err
 	}
-	change := Change{Note: "site return " + site, Sites: l.Sites.With(site, fleet.InService)}
+	change := Change{Note: "site return " + site, Sites: l.Sites.With(site, fleet.InService), Settled: l.settled(site)}
 	before, isRepeat := l.config.WithSites(l.Sites), l.Sites[site] == fleet.InService
 	var relieved []string
 	for _, g := range slices.Concat(l.Groups, l.unused) {

@@ -54,6 +54,18 @@ func TestAZoneThatReturnsWithoutAHostGetsThatHostsStandIns(t *testing.T) {
 	}
 }
 
+func TestARecalledStandInIsStoppedOnlyOnceItsSuccessorServes(t *testing.T) {
+	l := backWithout(t, "west", "w1")
+	recall := l.Recalls("west")[0]
+	second := &l.group(recall.Group).Slots[recall.Slot].Second
+	for _, activity := range []Activity{Silent, StandingBy, Claiming, Following} {
+		*second = Post{Host: recall.Place, Addr: recall.Place.Name + ":9003", Activity: activity}
+		if settled := l.settled("west"); slices.Equal(settled, []fleet.Voter{recall.Voter}) != (activity == Following) {
+			t.Errorf("with the activity %v, these are settled: %v", activity, settled)
+		}
+	}
+}
+
 func TestNoZoneReturnsWhileTheOtherCanSaveWritesAlone(t *testing.T) {
 	for _, sites := range [][]string{{"east", "e1"}, {"west", "v3"}, {"west", "w1", "w2"}} {
 		l := backWithout(t, sites[0], sites[1:]...)

@@ -164,6 +164,8 @@ func carryOut(ctx context.Context, f *fleet.Config, seen *kube.Cluster, text []b
 		}
 		if err := seen.Change(ctx, q.Change.Sites, start, q.Change.Stop); err != nil {
 			return nil, err
+		} else if err := seen.StopFormerStandIns(ctx, q.Change.Settled); err != nil {
+			return nil, err
 		}
 	}
 	return kube.ReadCluster(ctx, f)

@@ -46,6 +46,19 @@ func (l *Layout) awaitsStandIn(s Slot, site string) bool {
 	return l.with(site, fleet.InService).hasStandInAtHome(s) && (s.Second.In(site) || s.place().Zone != s.Home.Zone)
 }
 
+// settled returns the slots that stand-ins in their homes' zones serve, and will keep once a site has returned.
+func (l *Layout) settled(site string) (voters []fleet.Voter) {
+	after := l.with(site, fleet.InService)
+	for _, g := range l.Groups {
+		for slot, s := range g.Slots {
+			if g.Condition == Serving && after.hasStandInAtHome(s) && s.Second.serves() {
+				voters = append(voters, g.voter(slot))
+			}
+		}
+	}
+	return voters
+}
+
 // CheckWritesSafe returns an error if some zone could still save writes alone once a lost zone has returned, though it could not at the homes.
 func (l *Layout) CheckWritesSafe(site string) error {
 	after := l.with(site, fleet.InService)
