@@ -194,7 +194,9 @@ func TestSeveralSitesAreLostAtOnceUnlessThatTakesAPlan(t *testing.T) {
 	} {
 		withCrossedGroup(t, func(f *admintest.Fleet, o *Operator) {
 			f.Config.Sites = c.lost
-			f.Edit = func(s *adminapi.Status) bool { return s.Slot < 3 && !slices.Contains(c.more, fmt.Sprint("127.0.0.", s.Slot+1)) }
+			f.Edit = func(s *adminapi.Status) bool {
+				return s.Slot < 3 && !slices.Contains(c.more, fmt.Sprint("127.0.0.", s.Slot+1))
+			}
 			_, err := o.LoseAll(f.T.Context(), c.more...)
 			if c.refused {
 				wantError(f.T, err, "one site at a time")
