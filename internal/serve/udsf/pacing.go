@@ -34,7 +34,7 @@ func (q *request) awaitFeed() error {
 	if q.changeFeeds.Load() > 0 {
 		p.Expect()
 	}
-	if !p.Wait(q.ctx, bytes) {
+	if !p.Wait(q.ctx, bytes, len(q.body)) {
 		return sbi.ErrCongested
 	}
 	q.paced, q.pacedBytes = p, bytes

@@ -74,7 +74,8 @@ type Pace struct {
 
 type waiter struct {
 	pace     *Pace
-	bytes    int
+	bytes    int // its part of the window
+	held     int // its part of Group.waiting
 	admitted chan struct{}
 }
 
@@ -172,7 +173,7 @@ func (g *Group) admit() {
 			}
 			return false
 		}
-		g.waiting -= max(w.bytes, leastWaiting)
+		g.waiting -= w.held
 		p.underWay, p.used = p.underWay+w.bytes, now
 		total, sharers = g.load(now)
 		close(w.admitted)
@@ -182,17 +183,18 @@ func (g *Group) admit() {
 
 // Wait returns once a write may go ahead, and the caller then owes a call of Done.
 // It returns false if too much is waiting, or the context ends first.
-func (p *Pace) Wait(ctx context.Context, bytes int) bool {
+// The size of its event, which may be a guess, counts toward the window. Only its body takes memory while it waits.
+func (p *Pace) Wait(ctx context.Context, bytes, body int) bool {
 	g := p.group
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	w := &waiter{p, bytes, make(chan struct{})}
+	w := &waiter{p, bytes, max(body, leastWaiting), make(chan struct{})}
 	g.queue = append(g.queue, w)
-	g.waiting += max(bytes, leastWaiting)
+	g.waiting += w.held
 	for g.admit(); slices.Contains(g.queue, w); {
 		if g.waiting > maxWaiting || ctx.Err() != nil {
 			g.queue = slices.DeleteFunc(g.queue, func(other *waiter) bool { return other == w })
-			g.waiting -= max(bytes, leastWaiting)
+			g.waiting -= w.held
 			return false
 		}
 		left := time.Until(p.until())

@@ -23,7 +23,7 @@ func behind(lookup, send time.Duration) *Pace {
 // waitOf returns how long a write waits, and whether it then goes ahead.
 func waitOf(ctx context.Context, p *Pace) (time.Duration, bool) {
 	began := time.Now()
-	ok := p.Wait(ctx, 1)
+	ok := p.Wait(ctx, 1, 1)
 	return time.Since(began), ok
 }
 
@@ -64,7 +64,7 @@ func TestAWriteIsRefusedIfTooManyWaitOrItsTimeIsUp(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		results := make(chan bool)
 		for range maxWaiting / leastWaiting {
-			go func() { results <- p.Wait(ctx, 1) }()
+			go func() { results <- p.Wait(ctx, 1, 1) }()
 		}
 		synctest.Wait()
 		if waited, ok := waitOf(t.Context(), p); ok || waited != 0 {
@@ -78,6 +78,27 @@ func TestAWriteIsRefusedIfTooManyWaitOrItsTimeIsUp(t *testing.T) {
 		}
 		if _, ok := waitOf(t.Context(), p); !ok {
 			t.Error("those that have left still count as waiting")
+		}
+	})
+}
+
+func TestOnlyTheBodyOfAWaitingWriteCountsTowardItsRefusal(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const writes, large = 64, 1 << 20
+		for body, want := range map[int]int{0: writes, large: maxWaiting / large} {
+			p, results := behind(0, 0), make(chan bool)
+			for range writes {
+				go func() { results <- p.Wait(t.Context(), large, body) }()
+			}
+			admitted := 0
+			for range writes {
+				if <-results {
+					admitted++
+				}
+			}
+			if admitted != want || p.group.waiting != 0 {
+				t.Errorf("with bodies of %d bytes, %d writes went ahead, and %d bytes still wait", body, admitted, p.group.waiting)
+			}
 		}
 	})
 }
@@ -116,7 +137,7 @@ func TestOpenBugWritesOutrunAFeedThatASlowCallbackHoldsUp(t *testing.T) {
 func fill(p *Pace) (bytes int) {
 	ended, cancel := context.WithCancel(context.Background())
 	cancel()
-	for ; bytes < 8*Window && p.Wait(ended, chunk); bytes += chunk {
+	for ; bytes < 8*Window && p.Wait(ended, chunk, chunk); bytes += chunk {
 		p.Wrote(time.Now(), chunk-overhead)
 		p.Done(chunk)
 	}
@@ -136,7 +157,7 @@ func TestStoragesShareAWindow(t *testing.T) {
 		cancel()
 		for range Window / chunk {
 			for _, storage := range "0123456789" {
-				if p := quick(g, string(storage)); p.Wait(ended, chunk) {
+				if p := quick(g, string(storage)); p.Wait(ended, chunk, chunk) {
 					p.Wrote(time.Now(), chunk-overhead)
 					p.Done(chunk)
 					ahead += chunk
@@ -204,7 +225,7 @@ func TestWritesUnderWayFillTheWindowAndOthersFollowInOrder(t *testing.T) {
 		p, went := quick(new(Group), ""), make(chan int, 3)
 		for i := range cap(went) {
 			go func() {
-				p.Wait(t.Context(), Window)
+				p.Wait(t.Context(), Window, Window)
 				went <- i
 			}()
 			synctest.Wait()
