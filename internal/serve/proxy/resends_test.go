@@ -81,6 +81,36 @@ func TestOpenBugANewWriteThatLooksLikeAResendIsDroppedUnseen(t *testing.T) {
 	})
 }
 
+// A job fills its reply's place a moment before it ends. The test fills the last place itself, to make that moment last.
+func TestOpenBugAProgramThatReadEveryReplyCanCountAsHavingGivenUp(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		done := s.connect()
+		done.send("INCR n", "GET x")
+		time.Sleep(2 * shortestPatience)
+		s.answer("once INCR n", ":1")
+		done.expect(":1")
+		out := s.server.connections()[0].out
+		out.mu.Lock()
+		last := out.last
+		out.mu.Unlock()
+		out.fill(last, []byte(":7\r\n"))
+		done.expect(":7")
+		done.hangUp()
+		s.answer("GET x", ":7")
+
+		p := s.connect()
+		p.send("INCR n")
+		time.Sleep(shortestPatience)
+		s.mu.Lock()
+		refused := len(s.calls) == 0
+		s.mu.Unlock()
+		openbug.Shows(s, refused, "a new write is refused, though the first program had all its replies")
+		if refused {
+			p.expect("-ERR RESENT...")
+		}
+	})
+}
+
 func TestAResendAfterAShortTimeoutIsRefused(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		gone, p := s.connect(), s.connect()
