@@ -200,6 +200,11 @@ func spreadOrOverrule(ctx context.Context, before *fleet.Config, overrule bool) 
 	exchange := bundles.NewExchange(f, "")
 	exchange.Overrule = overrule
 	hosts, missed := exchange.Spread(ctx, before)
+	if formed, err := f.Formed(); err != nil || len(formed) > 0 { // otherwise its hosts may have yet to start
+		if err := f.RecordMissed(before, slices.Collect(maps.Keys(missed))); err != nil {
+			return err
+		}
+	}
 	for _, err := range missed {
 		if errors.Is(err, bundles.ErrWithheld) {
 			return fmt.Errorf("nothing has been sent, since %w", err)

@@ -97,3 +97,21 @@ A witness's leader said that there was no first zone to count on the word of its
 **Cost.** One field in a witness's answer to a survey, in two zones only, which release 7 ignores. If all of a group's hosts in the first zone are marked lost, and one of a witness's two there is down, the group now needs `recover` to restart.
 
 **Tests.** `internal/lab/sim/oldplaces_test.go` has a scenario for each row, and each has a mutant.
+
+## Three old files
+**Found by** an independent tester (a model), at `87f8829a`.
+
+**How it showed.** After the end of `"async"`, the first zone's three data hosts were restored from before it, and could not fetch from the witnesses. They waived the far voters, though those were seated and had the new file. Up to 3,636 confirmed writes were lost with the first zone.
+
+**Cause.** The waiver is a quorum of files, and a restore takes files back.
+
+**Fix.** A voter already asks the others of its group for their bundles, as it starts and every few seconds, to learn of removed users. If its own file asks for no far voter, it now takes those of a later bundle (`preferredBy.farSites`). A later file never waives any, and an older or split one is ignored, so no old host can hold a group up.
+
+**Not chosen.** A follower's veto, with its file's version. It would end with the term, and the three elect a new leader once the far voters are cut off. And a leader that is vetoed does not know who is far, so it would stop.
+Recording in the log that far voters are needed would close the rest. That is a new kind of entry, and was not tried.
+
+**Cost.** A pointer is compared in each turn.
+
+**What is left.** Three such voters still agree until one of them has heard of a later bundle, and a restart forgets it (`TestOpenBugThreeHostsWithOldFilesWaiveTheFarVoters`). A waiver that has been granted ends only once the leader has heard.
+
+**Tests.** `TestALaterFileIsHeededUntilTheFolderHasGoneBeyondIt` and `TestALaterFileAddsFarVotersButWaivesNone`.

@@ -78,6 +78,7 @@ type followedUsers struct {
 	// own is the folder's list. The table has what is left of it within the users of later, which is a bundle that the folder lacked, or nil.
 	own, laterUsers users.List
 	later           *bundle.Bundle
+	laterConfig     atomic.Pointer[Config] // see [Credentials.Later]
 	// witnessCheck is made from table's list, before that admits anyone. See [Credentials.CheckWitness].
 	witnessCheck atomic.Pointer[func([]roster.Process) error]
 }
@@ -121,6 +122,7 @@ func (cr *Credentials) HeedUsersOf(b *bundle.Bundle) bool {
 	}
 	f.later, f.laterUsers = b, list
 	cr.admit(f.own)
+	cr.heedConfigOf(b)
 	return true
 }
 
@@ -136,6 +138,7 @@ func (cr *Credentials) Users() *users.Table {
 	f := &cr.users
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	cr.forgetStaleLater()
 	before, overtaken := f.list.version, f.later != nil && cr.hasOvertaken(f.later)
 	if overtaken {
 		f.later = nil

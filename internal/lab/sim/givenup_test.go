@@ -191,6 +191,24 @@ func TestAWitnessLeaderWithAnOldFileDoesNotReviveAZoneThatWasGivenUp(t *testing.
 	})
 }
 
+// Only the folder that sent the missing files knows to refuse this take-over.
+func TestOpenBugAZoneThatNeverHeardOfTheFirstIsRevivedByOneOldDisk(t *testing.T) {
+	showsOpenBug(t, "a zone that was given up leads again", func(w *World) bool {
+		z := newTwoZones(w)
+		z.cutApart()
+		z.giveUpWest()
+		kill(z.east...)
+		for _, p := range z.west[2:] {
+			p.voter.SetPlaces(roster.Places{})
+		}
+		z.mendLink()
+		z.Excuse()
+		z.east[0].RestartOn(z.old[0])
+		z.Run(20 * second)
+		return z.Leader() != nil
+	})
+}
+
 func TestAWitnessForgetsTheFirstZoneOnceAQuorumHas(t *testing.T) {
 	t.Parallel()
 	play(t, scriptSeeds(), func(w *World) {

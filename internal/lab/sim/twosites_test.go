@@ -300,6 +300,15 @@ func TestOpenBugAVoterOfRelease7IsTakenToWaiveTheFarVoters(t *testing.T) {
 	})
 }
 
+// A server gives its voter the far voters of any later file that it hears of. These three have heard of none.
+func TestOpenBugThreeHostsWithOldFilesWaiveTheFarVoters(t *testing.T) {
+	showsOpenBug(t, "three hosts with old files save a write in one zone", func(w *World) bool {
+		east, _ := inTwoSites(w, 400*ms)
+		giveUpWest(missReturn(w, east, giveUpWest))
+		return savesInTheEastAlone(w, east)
+	})
+}
+
 func TestALeaderThatAloneIsCutFromTheWestYields(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, west := inTwoSites(w, 400*ms)

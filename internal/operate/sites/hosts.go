@@ -25,7 +25,11 @@ func (h *Hosts) Layout(context.Context) (*Layout, *fleet.Config, error) {
 			hosts = append(hosts, idle)
 		}
 	}
-	l := &Layout{Sites: c.Sites, Crossing: c.RemainingCrossing(), Groups: groupsIn(c), config: c}
+	untold, err := c.Untold()
+	if err != nil {
+		return nil, nil, err
+	}
+	l := &Layout{Sites: c.Sites, Crossing: c.RemainingCrossing(), Groups: groupsIn(c), config: c, untold: untold}
 	if b := c.Bundle(); b != nil {
 		l.Revision = b.ID()
 	}

@@ -30,6 +30,7 @@ type Layout struct {
 	Groups []*Group
 
 	config *fleet.Config
+	untold []string // see [fleet.Config.Untold]
 	// recorded, if set, is what the voters are to read. On Kubernetes config differs from that, since it has the pods where they are now.
 	recorded *fleet.Config
 	// unused are left out of Groups, since they are new or retired. They may have got stand-ins while no witness could show that.

@@ -16,6 +16,10 @@ import (
 // outside the second zone does (see [fleet.Config.RollCallPlaces]), and it takes a voter in any other zone for one of the first.
 func (l *Layout) checkHeldBack(witness *Group) error {
 	x := l.Crossing
+	if witness.shape().Commits(witness.count(func(s Slot) bool { return s.Home.In(x.Second) && slices.Contains(l.untold, s.Home.Name) })) {
+		return admin.Permanent(fmt.Errorf("%v may never have got the files that make it wait for %s, so %s could bring old data back. "+
+			"Bring that zone back and run `muster apply`, or switch it off and see `muster recover --all`. After that, run this again", witness, x.First, x.Second))
+	}
 	isLostElsewhere := func(p Post) bool { return l.isLost(p) && p.Zone != "" && !x.Has(p.Zone) }
 	if l.needsSecondZone(witness) && witness.count(func(s Slot) bool { return slices.ContainsFunc(s.posts(), isLostElsewhere) }) == 0 {
 		return nil

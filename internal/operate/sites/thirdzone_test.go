@@ -74,3 +74,13 @@ func TestAWitnessHalfwayToThreeZonesDoesNotStopATakeOver(t *testing.T) {
 	w.Slots[slices.IndexFunc(w.Slots, func(s Slot) bool { return s.Home.In("west") })].Home.Host = fleet.Host{Name: "n1", Zone: "north"}
 	require.NoError(t, l.checkHeldBack(w))
 }
+
+func TestAZoneThatMissedTheFilesWhichHoldItBackIsNotGivenUp(t *testing.T) {
+	hosts, err := fleet.ParseHosts(strings.Fields("e1@east e2@east e3@east w1@west w2@west u1@east u2@east v1@west v2@west v3@west v4@west"))
+	require.NoError(t, err)
+	l := servingOn(t, hosts[:5], hosts[5:]).with("west", fleet.Lost)
+	l.untold = strings.Fields("v1 v2 v3")
+	require.NoError(t, l.checkHeldBack(l.Groups[0]))
+	l.untold = append(l.untold, "v4")
+	wantError(t, l.checkHeldBack(l.Groups[0]), "may never have got the files")
+}
