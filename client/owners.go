@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -120,26 +121,86 @@ func (c *Client) OwnerFences(ctx context.Context) ([]OwnerFence, error) {
 	var all []OwnerFence
 	seen := map[[2]string]bool{}
 	err := c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
-		for last := (OwnerFence{}); ; {
-			reply, err := c.doAnchored(ctx, harmless, "OWNER.FENCES", a.key, "AFTER", last.Owner)
-			page := fieldsOf(reply, &err)
-			ended := !page.more()
+		return c.eachFence(ctx, a, func(f OwnerFence) {
 			mu.Lock()
-			for page.more() {
-				f := page.array()
-				last = OwnerFence{f.text(), f.text(), max(time.Duration(f.number())*time.Millisecond, Forever)}
-				if key := [2]string{last.Owner, last.Prefix}; !seen[key] {
-					seen[key], all = true, append(all, last)
-				}
+			defer mu.Unlock()
+			if !seen[f.name()] {
+				seen[f.name()], all = true, append(all, f)
 			}
-			mu.Unlock()
-			if err != nil || ended {
-				return err
-			}
-		}
+		})
 	})
 	slices.SortFunc(all, func(a, b OwnerFence) int {
 		return cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Prefix, b.Prefix))
 	})
 	return all, err
+}
+
+// eachFence visits the fences of one group.
+func (c *Client) eachFence(ctx context.Context, a anchor, visit func(OwnerFence)) error {
+	for last := (OwnerFence{}); ; {
+		reply, err := c.doAnchored(ctx, harmless, "OWNER.FENCES", a.key, "AFTER", last.Owner)
+		page := fieldsOf(reply, &err)
+		ended := !page.more()
+		for page.more() {
+			f := page.array()
+			last = OwnerFence{f.text(), f.text(), max(time.Duration(f.number())*time.Millisecond, Forever)}
+			visit(last)
+		}
+		if err != nil || ended {
+			return err
+		}
+	}
+}
+
+func (f OwnerFence) name() [2]string { return [2]string{f.Owner, f.Prefix} }
+
+func (f OwnerFence) outlasts(other OwnerFence) bool {
+	return other.TTL != Forever && (f.TTL == Forever || f.TTL > other.TTL)
+}
+
+// RestoreFences is only for `muster recover`. It gives the groups that may have lost writes every fence of the others, and hands no session over.
+// Nothing is copied the other way, since a fence that has come back may have been lifted. It calls wrote, perhaps concurrently, after each write.
+func (r Raw) RestoreFences(ctx context.Context, mayHaveLost func(group int) bool, wrote func()) error {
+	c := r.client
+	var mu sync.Mutex
+	intact := map[[2]string]OwnerFence{}
+	err := c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+		if mayHaveLost(a.group) {
+			return nil
+		}
+		return c.eachFence(ctx, a, func(f OwnerFence) {
+			mu.Lock()
+			defer mu.Unlock()
+			if f.outlasts(intact[f.name()]) {
+				intact[f.name()] = f
+			}
+		})
+	})
+	if err != nil || len(intact) == 0 {
+		return err
+	}
+	return c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+		if !mayHaveLost(a.group) {
+			return nil
+		}
+		lacking := maps.Clone(intact)
+		err := c.eachFence(ctx, a, func(f OwnerFence) {
+			if !lacking[f.name()].outlasts(f) {
+				delete(lacking, f.name())
+			}
+		})
+		if err != nil {
+			return err
+		}
+		for _, f := range lacking {
+			if f.TTL != Forever {
+				f.TTL = max(f.TTL, time.Second)
+			}
+			if _, err := c.doAnchored(ctx, lasting, "OWNER.FENCE", a.key, f.Owner, "ID", rand.Text(), "PREFIX", f.Prefix, "TTL", milliseconds(f.TTL)); err != nil {
+				return err
+			}
+			wrote()
+		}
+		return nil
+	})
 }

@@ -128,6 +128,9 @@ func (j RepairJob) repairUnderLock(ctx context.Context, progress func()) (failur
 		return err
 	}
 	defer fleetClient.Close()
+	if err := j.restoreBars(ctx, fleetClient, now, progress); err != nil {
+		return fmt.Errorf("barring owners again: %w", err)
+	}
 	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: j.suspect(now), EachHeir: now.EachHeir, Take: j.Take, Progress: progress}
 	repair.Doubts = func(ctx context.Context) (aliases.Doubts, error) {
 		return BeginAliasRepair(ctx, admin.NewClient(j.Config))

@@ -1,0 +1,37 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"example.com/muster/client"
+)
+
+// restoreBars gives the groups that await a repair the barred owners of those that do not. An owner is barred in every group, so
+// an intact one knows the bars that another has lost. This comes before the groups are reopened, so a repair that stops repeats it.
+func (j RepairJob) restoreBars(ctx context.Context, fleetClient *client.Client, now *AliasRepair, progress func()) error {
+	closed := map[int]bool{}
+	for _, g := range now.groups {
+		if len(g.Unrepaired()) > 0 {
+			closed[g.Number] = true
+		}
+	}
+	if len(closed) == 0 {
+		return nil
+	}
+	var restored atomic.Bool
+	err := fleetClient.Raw().RestoreFences(ctx, func(group int) bool { return closed[group] }, func() {
+		restored.Store(true)
+		progress()
+	})
+	switch {
+	case errors.Is(err, client.ErrRejected), errors.Is(err, client.ErrFull): // another attempt would fail too, and the aliases would stay closed
+		fmt.Fprintf(j.Out, "Warning: a recovered group lacks some of the other groups' barred owners, so bar them again: %v.\n", err)
+		return nil
+	case err == nil && restored.Load():
+		fmt.Fprintln(j.Out, "The owners that intact groups have barred are barred in the recovered groups too.")
+	}
+	return err
+}
