@@ -86,7 +86,7 @@ Test: `TestTheLastLeaderOfALaterTrialLatchesAnHonestRestart`.
 ## A fleet of which nothing is left
 
 Such a fleet has the same bytes as a new one. Test: `TestAFleetOfWhichNothingIsLeftIsFormedAsNew`.
-The limit once also had `muster up`, which forms such a fleet on any day. A second reader (a model) found that the proof does not reach that. It shows that an order to form must be obeyed, and `up` has been given none. It could ask, or go by the files' age as `form` does. So that is a known issue.
+The limit once also had `muster up`, which forms such a fleet on any day. A second reader (a model) found that the proof does not reach that. It shows that an order to form must be obeyed, and `up` has been given none. It could ask, or go by the files' age as `form` does. It [now goes by their age](bugs/up-formed-a-forgotten-fleet.md).
 
 ## Slow clocks beside a dead voter
 

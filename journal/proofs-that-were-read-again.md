@@ -2,7 +2,7 @@
 <!-- topic: finding what is wrong -->
 
 Each of these was offered as a proof that no fix could remove a bug. A second reader (a model) then looked for a design that would, and that breaks none of the five promises and changes no other program. A cost or a policy counted as no proof.
-Each proof is as it was written, but for its tests' names, and is followed by that verdict. The parts that stand are in [the limits](../docs/limits.md), and the rest stay [known issues](../docs/known-issues.md). None of the designs below was built.
+Each proof is as it was written, but for its tests' names, and is followed by that verdict. The parts that stand are in [the limits](../docs/limits.md), and the rest stay [known issues](../docs/known-issues.md). Of the designs below, only [the copying of bars](bugs/a-lossy-recover-lifted-a-bar.md) was built.
 
 ## Three fast clocks
 

@@ -82,7 +82,7 @@ var errOlderFleet = errors.New("the fleet comes from an earlier release")
 // formOrMigrate is how `muster up` gets a fleet on this machine to serve.
 func formOrMigrate(ctx context.Context, client *admin.Client, progress health.Progress) error {
 	if client.Config.HasWitnesses() {
-		err := recovery.Form(ctx, client, func(r *health.Report) error {
+		err := formOrAwaitWord(ctx, client, func(r *health.Report) error {
 			if slices.ContainsFunc(r.Groups, (*admin.Group).AwaitsEnrolment) {
 				return errOlderFleet
 			}

@@ -13,11 +13,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
@@ -165,12 +165,27 @@ func backdate(t *testing.T, f *rig.Fleet) {
 	must(t, err, os.WriteFile(f.Config.TrustPath(), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644))
 }
 
-func TestOpenBugUpFormsAFleetWithOldFilesUnasked(t *testing.T) {
+func TestUpAsksWhetherAFleetWithOldFilesIsNew(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 1})
 	backdate(t, f)
-	startDaemon(t, f, "up", "--dir", f.Config.Dir).await("Ready")
-	openbug.Shows(t, status(t, f).Groups[0].Era != 0, "up has formed a fleet for which form would have needed --new")
+	up := startDaemon(t, f, "up", "--dir", f.Config.Dir)
+	f.Await("up asks or serves", func() error {
+		if out := up.await(""); !strings.Contains(out, "--new") {
+			return rig.Says(out, "Ready")
+		}
+		return nil
+	})
+	if g := status(t, f).Groups[0]; g.Era != 0 {
+		t.Fatalf("the group has been formed, and is %s", g.Health)
+	}
+	f.MustRun("form", "--new")
+	up.await("Ready")
+	writeCanaries(t, f)
+
+	up.stop(syscall.SIGTERM)
+	startDaemon(t, f, "up", "--dir", f.Config.Dir).await("Ready") // it asks only once
+	readCanaries(t, f)
 }
 
 func TestFormAsksWhetherAFleetWithOldFilesIsNew(t *testing.T) {

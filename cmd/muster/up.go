@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/supervisor"
 	"example.com/muster/internal/serve/server"
 	"example.com/muster/internal/store/witness"
@@ -223,6 +224,22 @@ func (c *upCmd) greet(ctx context.Context, f *fleet.Config) error {
 Ctrl-C stops every voter.
 `, admin.Count(f.Groups, "group"), time.Since(progress.began).Seconds(), redisCLI(f), client.Command("status", ""), client.Command("page", ""))
 	return nil
+}
+
+// formOrAwaitWord leaves a fleet that may have served to `muster form --new`. That needs the voters, so it waits and does not fail.
+func formOrAwaitWord(ctx context.Context, client *admin.Client, progress health.Progress) error {
+	for told := false; ; told = true {
+		err := recovery.FormUnasked(ctx, client, progress)
+		if _, tooOld := errors.AsType[recovery.TooOldError](err); !tooOld {
+			return err
+		}
+		if !told {
+			fmt.Fprintf(queuedOut, "Waiting for an operator: %v in another terminal.\n", err)
+		}
+		if !admin.Pause(ctx, askEvery) {
+			return ctx.Err()
+		}
+	}
 }
 
 // redisCLI returns the command that connects Redis's own client to the fleet.

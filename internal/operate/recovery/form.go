@@ -34,14 +34,34 @@ const newFor = 24 * time.Hour
 // FormIfRecent is Form for a caller that does not know the fleet to be new. Every record of a forming can be
 // lost with the disks, and then only the age of the fleet's files tells that disaster from a first start.
 func FormIfRecent(ctx context.Context, c *admin.Client, progress health.Progress) error {
+	return form(ctx, c, progress, func(g *admin.Group) error { return checkRecent(c, g) })
+}
+
+// A TooOldError refuses to form a fleet that may have served.
+type TooOldError struct{ error }
+
+func checkRecent(c *admin.Client, g *admin.Group) error {
+	made, err := c.Config.Made()
+	if err != nil || time.Since(made) < newFor {
+		return err
+	}
+	return TooOldError{fmt.Errorf("this fleet's files were made on %s, so %s may have served, and have lost its disks and "+
+		"the record of its forming. It has not been formed. Check the mounts, or restore a backup. "+
+		"If it has never served, run `%s`", made.Format(time.DateOnly), witness.GroupName(g.Number), c.Command("form", "--new"))}
+}
+
+// FormUnasked is FormIfRecent for `muster up`, which also finishes a forming, a grow or a migration that was cut short.
+// So it goes by the files' age only if nothing shows that a data group has been formed.
+func FormUnasked(ctx context.Context, c *admin.Client, progress health.Progress) error {
 	return form(ctx, c, progress, func(g *admin.Group) error {
-		made, err := c.Config.Made()
-		if err != nil || time.Since(made) < newFor {
+		formed, err := c.Config.Formed()
+		isKnown := func(g *admin.Group) bool {
+			return formed[g.Number] || g.Era != 0 || g.HasServed() || g.AwaitsEnrolment()
+		}
+		if err != nil || slices.ContainsFunc(c.LookAtAll(ctx), isKnown) {
 			return err
 		}
-		return fmt.Errorf("this fleet's files were made on %s, so %s may have served, and have lost its disks and "+
-			"the record of its forming. It has not been formed. Check the mounts, or restore a backup. "+
-			"If it has never served, run `%s`", made.Format(time.DateOnly), witness.GroupName(g.Number), c.Command("form", "--new"))
+		return checkRecent(c, g)
 	})
 }
 
