@@ -11,6 +11,6 @@ To use `form`'s check unchanged would also have stopped `up` from finishing a gr
 
 **Cost.** A first `up` over a day after `init` takes one more command.
 
-**What remains.** Within that day the copy has the same bytes as a folder that `init` has just made, which `up` must form.
+**What remains.** Within that day the copy has the same bytes as a folder that `init` has just made, which `up` must form. A second reader (a model) agreed: nothing that `up` can reach differs, and the quickstart promises that it forms such a folder unasked. A shorter time would narrow the case, and not remove it.
 
 **Test.** `TestUpAsksWhetherAFleetWithOldFilesIsNew`, on real processes. It replaces the test of the open bug.
