@@ -114,7 +114,7 @@ func (c *Conn) judgePosition(call *resp.Call) {
 		reply.finish()
 	}
 	s.cfg.Positions.Judge(write, withPosition, func(j voter.Judgement, refusal *voter.Refusal) {
-		judgedIn := s.cfg.Positions.Continuity()
+		judgedIn := s.home.cfg.Positions.Continuity() // this runs under the voter's lock, which a porter's own would take again
 		if inCall {
 			answer(j, judgedIn, refusal)
 			return
