@@ -63,3 +63,6 @@ A voter of release 7 answers that question with 0, so the fix works once the ali
 **Fix.** It closes the connection in place of that verdict too. The client then connects again, and has its writes judged. A voter of release 7 still answers.
 
 **Test.** `frontend.TestAConnectionGetsNoVerdictFromALaterContinuity`.
+
+**That fix at first deadlocked busy leaders.** A further tester (a model) saw several hang in one storm. The verdict's callback runs on the voter's thread, and asked the porter's `Config` for the continuity, which takes the voter's lock.
+The front end's tests have a lock that does nothing, so they passed. It now asks the voter's own `Config`, and `frontend.TestTheVotersThreadBeginsNoVisitForAPortersVerdict` fails without that.

@@ -59,3 +59,20 @@ func TestAConnectionGetsNoVerdictFromALaterContinuity(t *testing.T) {
 		}
 	}
 }
+
+func TestTheVotersThreadBeginsNoVisitForAPortersVerdict(t *testing.T) {
+	useMode(t, byPorter)
+	judge := new(slowJudge)
+	s, _ := newService(1, Config{Positions: judge})
+	w := carried(t, dial(s))
+	w.arrive(frame("SESSION.POSITION", "0:1-0000000000000000-1-1", "7"))
+	release := w.hold()
+	judge.waiting[0](voter.Judgement{Verdict: history.Held}, nil)
+	if w.conn.service.visiting {
+		t.Error("it has taken the lock that it holds")
+	}
+	release()
+	if replies := show(w.read()); len(replies) != 1 {
+		t.Errorf("got %q", replies)
+	}
+}
