@@ -11,7 +11,6 @@ Several of those tests show only the cause, and most run only in the simulator. 
 | what is left | what it needs |
 |---|---|
 | **Losses and wrong answers** | |
-| `status` does not judge a zone that has three voters while a pod is down | That verdict |
 | Events are dropped beyond their buffers, with `missed` set. `ONLY` misses a plain tag. The proxy's `DEL` over several hash slots is not atomic, and a redirect stops only its own hash slot's commands | Nothing: the reference defines them so. They have no proof, and are not counted as bugs |
 | **Outages** | |
 | On starved cores, the outside check [saw clients shut out, and calls outlast their contexts](runs/threads-and-diffs.md). The known issues have it among the unexplained stalls | A run that shows whether starvation was the cause |
