@@ -18,7 +18,7 @@ Several of those tests show only the cause, and most run only in the simulator. 
 | A route that needs IP fragments has a test of its size | A run on a network that drops them |
 | **Gaps in the evidence** | |
 | Never run: heirs with 40 groups, a restart with 4.5 million labels, 100 power cuts of two zones, and the outside check on slow links | Those runs |
-| The last whole outside check was before release 6. Release 7 had a quarter of its seeds, its mutants ran on an early build, and the race detector hardly ran on real fleets. `widen.pml` is unchecked with four terms | Each, on the final build |
+| [Level 8's last checks](runs/the-last-checks-of-level-8.md) had a fraction of a whole search of seeds, its mutants ran on an earlier build, and the race detector ran on only some real fleets. `widen.pml` is unchecked with four terms | Each, on the final build |
 | After a lossy `recover` the simulator's referee [checks less](../docs/evidence/simulator.md). The outside check has a tenth of its former load | Stricter checks |
 | One alarm of the outside check was [blamed on the test](changed-tests/the-group-that-is-rolled-back-has-a-counter.md) without its disks | The disks, if it recurs |
 | CI [misses its aim](ci-lanes.md) of 900 s. Two tests need rounds of under a second, and the hostile tests skip themselves on a busy machine | Tests with no bound on time |
