@@ -3,14 +3,13 @@
 All but the timings ran on one machine of 32 cores, side by side. The product's last change is `f66cea77`. Models diagnosed the failures. [The testers](the-last-testers-of-level-8.md) have a page of their own.
 
 ## The outside check
-At `f66cea77`, with seed 77219 and no `-ease`, 97 of the 98 scenarios ended, with 12 million calls. The cores were always full, and the data was in memory. The judge was tested with forgeries on twelve of the records.
+At `f66cea77`, with seed 77219 and no `-ease`, all 98 scenarios ran, with 13.8 million calls. The cores were always full, and the data was in memory. The judge was tested with forgeries on twelve of the records.
 
 | scenario | result |
 |---|---|
 | `witness-third-restarts` | broke promise 4, by its known issue |
 | `overlaps-clocks` | [`PTTL` read short](../bugs/pttl-reads-short-under-a-fast-leader.md), twice in 12,346 checks |
 | `proxy` | no breach, but [a forgery was none either](../changed-tests/a-forged-owner-that-a-move-explained.md) |
-| `pods-resizing` | stopped for lack of time |
 | the others | held. Among them are both pauses of 40 s, both drains with racing copies, and `pods` and `machines`, which had starved in [the rehearsal](a-rehearsal-of-the-outside-check.md) |
 
 ## Seeds
@@ -19,17 +18,18 @@ Each search gave all 29 random scenarios an equal share. Since `a5ea2733` nothin
 | commit | first seed | seeds | failures |
 |---|--:|--:|---|
 | `7f459d6c` | 910000000 | 8,700 | two, both [the simulator's](../changed-tests/twelve-survivors-and-two-false-alarms.md), and mended |
-| a little after `87f8829a` | 920000000 | 6,950 | none |
-| `a5ea2733` | 930000000 | over 13,500 | the two below, which are not mended |
+| `87f8829a` | 920000000 | 6,950 | none |
+| `a5ea2733` | 930000000 | 20,300 | the three below, which are not mended |
 
 - **930009490 of `TestRandomEnrolment`, `no-receipt`.** The referee is wrong. The leader refused a claimant at entry 119, when the group had no record and needed no receipt. It applied its first record's entry in the same turn, and the referee judges a message when that turn sends it.
 - **930004926 of `TestRandomInTwoSites`, `liveness`.** A witness latched rightly. The simulated operator always orders through the first latched process, which for 30 minutes did not hear slot 3, though the other four did. Both had slow disks, so its surveys may have timed out. A fault of the product is not ruled out.
+- **930013401 of `TestRandomMoves`, `liveness`.** A `recover` with a salvage was abandoned eleven times, since its founder lacked the pieces that the order named. A founder keeps only the pieces that came last, and the simulated operator's commands overlapped beside a slow disk. That this is the cause comes from reading.
 
 ## Mutants
-All 884 ran at `7f459d6c`, and twelve survived. [Each is now caught](../changed-tests/twelve-survivors-and-two-false-alarms.md), in a run of its own, as are those that were added later.
+All 884 ran at `7f459d6c`, and twelve survived. [Each is now caught](../changed-tests/twelve-survivors-and-two-false-alarms.md), in a run of its own. The whole set has not run since.
 
 ## The race detector
-Real fleets ran under it a little after `41a260ae`, at load averages of 400. It reported no race in the client's 204 tests, nor in the parts of `test`, `test/sites` and `cmd/muster` that ran before they were stopped.
+Real fleets ran under it at `41a260ae`, at load averages of 400. It reported no race in the client's 204 tests, nor in the parts of `test`, `test/sites` and `cmd/muster` that ran before they were stopped.
 Eight tests failed. Six ran out of time or of a quorum, one counted too many writes to a socket, and in one two libraries failed a call in a move. They were not shown to be the load's doing, though each passes without the detector.
 
 ## Release 7's scripts
