@@ -12,6 +12,8 @@ At `f66cea77`, with seed 77219 and no `-ease`, all 98 scenarios ran, with 13.8 m
 | `proxy` | no breach, but [a forgery was none either](../changed-tests/a-forged-owner-that-a-move-explained.md) |
 | the others | held. Among them are both pauses of 40 s, both drains with racing copies, and `pods` and `machines`, which had starved in [the rehearsal](a-rehearsal-of-the-outside-check.md) |
 
+A tester's own recorder [raised further alarms](../bugs/alarms-of-the-last-storms.md) on that build.
+
 ## Seeds
 Each search gave all 29 random scenarios an equal share. Since `a5ea2733` nothing has changed in the protocol, the store or the timers.
 
@@ -33,7 +35,7 @@ Real fleets ran under it at `41a260ae`, at load averages of 400. It reported no 
 Eight tests failed. Six ran out of time or of a quorum, one counted too many writes to a socket, and in one two libraries failed a call in a move. They were not shown to be the load's doing, though each passes without the detector.
 
 ## Release 7's scripts
-Of 111 scripts, 98 passed at `a5ea2733`, and 102 of their controls at `0425ca7e`. That leaves out those of limits and scale. The copies ran at `f66cea77`.
+Of 111 scripts, 98 passed at `a5ea2733`, and 102 of their controls at `0425ca7e`. The copies ran at `f66cea77`, as did the twelve scripts of limits and scale, without their controls. Eleven of those pass, and that of TLS clients shows its known issue.
 
 | script | result |
 |---|---|
