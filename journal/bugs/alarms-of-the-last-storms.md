@@ -1,6 +1,6 @@
 # Alarms of the last recorded storms (open)
 
-**Found by** a tester's recorder (a model's), on the product of `f66cea77`. It ran six storms of resizes and faults, and each raised one kind of alarm. None was of a lost write. There was no time for a control, a fix or a test, so a fault of the recorder is not ruled out.
+**Found by** a tester's recorder (a model's), on the product of `f66cea77`. It ran six storms of resizes and faults, and each raised one kind of alarm. None was of a lost write. There was no time for a control or a fix, so a fault of the recorder is not ruled out.
 
 | alarm | storms | what is known |
 |---|--:|---|
@@ -9,3 +9,5 @@
 | A session was read 0.8 s after the date of its `AT` timer with `EXPIRE` | 1 | Timers may be late, so the recorder may ask too much |
 
 A storm of disks and moves held, with porters forced. One of losses ended early: its script ran `recover --all` before a second group had latched, and did not run it again.
+
+**Test.** `frontend.TestOpenBugAVoterThatHasLoadedNothingTellsItsLevel` shows only that suspected cause.
