@@ -195,6 +195,15 @@ func (g *group) status(slot int) (s adminapi.Status) {
 	return s
 }
 
+// freshStatus waits out a voter that is too busy to answer, and so repeats an earlier status.
+func (g *group) freshStatus(slot int) (s adminapi.Status) {
+	g.await("a fresh status", func() bool {
+		s = g.status(slot)
+		return !s.Stalled
+	})
+	return s
+}
+
 func (g *group) leader() (slot int) {
 	g.await("a leader", func() bool {
 		for slot = range fleet.Slots {
@@ -261,12 +270,12 @@ func (g *group) withLeader(try func(leader int) error) (leader int) {
 	g.Helper()
 	g.await("an undisturbed try", func() bool {
 		leader = g.leader()
-		term := g.status(leader).Term
+		term := g.freshStatus(leader).Term
 		err := try(leader)
 		if err == nil {
 			return true
 		}
-		now := g.status(leader)
+		now := g.freshStatus(leader)
 		undisturbed := now.Role == voter.Leader && now.Term == term
 		if errors.Is(err, errWrong) || undisturbed && !errors.Is(err, errRepeat) {
 			g.Fatal(err)

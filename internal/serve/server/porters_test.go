@@ -54,16 +54,35 @@ func (c client) count(key string, from, times int, aside string) error {
 		io.WriteString(c, "INCR "+key+"\r\n")
 	}
 	io.WriteString(c, aside+"\r\nECHO end\r\n")
+	var notice error
 	for n := from + 1; n <= from+times; n++ {
+		notice = errors.Join(notice, c.takeNotice())
 		if err := c.check("", fmt.Sprint(":", n, "\r")); err != nil {
-			return err
+			return errors.Join(notice, err)
 		}
 	}
 	for {
 		if line, err := c.replies.ReadString('\n'); err != nil || line == "end\r\n" {
-			return err
+			return errors.Join(notice, err)
 		}
 	}
+}
+
+// errNotice is what a connection that has sent EXPIRED.NOTIFY hears, between two replies, when its voter stops leading.
+// Only an election excuses it.
+var errNotice = errors.New("told to wait for events elsewhere")
+
+// takeNotice reads that notice, if an array comes next. Any other array is a wrong answer.
+func (c client) takeNotice() error {
+	const want = "*2\r\n+RENOTIFY\r\n$7\r\nbilling\r\n"
+	if next, _ := c.replies.Peek(1); string(next) != "*" {
+		return nil
+	}
+	got := make([]byte, len(want))
+	if n, _ := io.ReadFull(c.replies, got); string(got) != want {
+		return fmt.Errorf("%w: got %q, want %q", errWrong, got[:n], want)
+	}
+	return errNotice
 }
 
 func TestPortersStopThoughEachStillHasAConnection(t *testing.T) {
