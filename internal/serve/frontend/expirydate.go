@@ -20,6 +20,6 @@ func (s *Service) judgeDate(call *resp.Call) resp.Failure {
 // addDate gives an op that has just been parsed the date, if it compares a TTL with one. A store of a lower level would remember that as an argument.
 func (s *Service) addDate(op *session.Op) {
 	if op.ComparesExpiry() && s.hasLevel(session.DatedTTLsLevel) {
-		op.Cursor = uint64(max(s.date().UnixNano(), 0))
+		op.Cursor = uint64(max(s.expiryDate().UnixNano(), 0))
 	}
 }

@@ -2,9 +2,11 @@ package frontend
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -28,4 +30,22 @@ func TestNoDateBecomesATTLWhileTheClocksAreInDoubt(t *testing.T) {
 	doubts = false
 	g.expect(w, "EXEC", "[-ERR the clocks")
 	g.expect(w, "GETEX k"+date, `"old"`)
+}
+
+// The median of the clocks can be ahead of the date by which keys end, as on a leader whose own clock is fast.
+func TestTimeLeftGoesByTheDateOfExpiries(t *testing.T) {
+	const ahead = 25 * time.Millisecond
+	now := time.Unix(1000, 0)
+	s, b := newService(1, Config{Wall: func() time.Time { return now.Add(ahead) }, ExpiryWall: func() time.Time { return now }})
+	b.store.RaiseLevel(session.DatedTTLsLevel)
+	w := dial(s)
+	for _, step := range [][2]string{
+		{"SET k 1 PXAT 1020000", "+OK"}, {"PTTL k", "20000"},
+		{"PEXPIRE k 19990 GT", "0"}, {"PEXPIRE k 19990 LT", "1"},
+		{"SESSION.CREATE s smf v TIMER end AT 1020000 EXPIRE", ""}, {"SESSION.GET s", " 20000"},
+	} {
+		if reply := converse(w, b, strings.Fields(step[0])); !strings.Contains(reply, step[1]) {
+			t.Errorf("%s gives %s", step[0], reply)
+		}
+	}
 }

@@ -101,7 +101,7 @@ type Config struct {
 	IDWindow time.Duration
 	// Wall is the clock by which the births of IDs are judged. If it is nil, that is the machine's.
 	Wall func() time.Time
-	// ExpiryWall is the one by which dates become TTLs. If it is nil, that is Wall.
+	// ExpiryWall is the one by which sessions end, and so by which dates become TTLs and time is left. If it is nil, that is Wall.
 	ExpiryWall func() time.Time
 	// DoubtsDate, if set, reports whether ExpiryWall may be far behind.
 	DoubtsDate func() bool
@@ -246,7 +246,7 @@ func NewService(cfg Config) *Service {
 func (s *Service) init(cfg Config, shared *common, commands map[string]*command) {
 	codec := resp.NewCodec()
 	codec.Wall, codec.Alone = cfg.ExpiryWall, cfg.Group == 0 && cfg.Routes().Keyspace.FirstGroups() == 1
-	codec.Date = s.date
+	codec.Date = s.expiryDate
 	most := min(2*inFlightBudget, cfg.MaxBuffered/4*3) // a small voter must have room for the replies
 	budget := min(inFlightBudget, most)
 	*s = Service{

@@ -15,7 +15,7 @@ type view struct {
 	level, recordBound int
 	ownership          *keyspace.Ownership
 	routes             *routes.Map
-	date               time.Time // Config.Wall, when the voter's clock showed at
+	date, expiryDate   time.Time // Config.Wall and ExpiryWall, when the voter's clock showed at
 	at                 time.Duration
 	load               load
 	credentials        *credentials
@@ -34,7 +34,8 @@ func (s *Service) publishView() {
 	old, store := s.view.Load(), s.cfg.Backend.Sessions()
 	v := &view{
 		leads: s.cfg.Backend.Leads(), roomy: s.isRoomy(), recordBound: store.RecordBound(), level: store.Level(), ownership: store.Ownership(),
-		routes: s.cfg.Routes(), date: s.cfg.Wall(), at: s.cfg.Backend.Now(), load: s.load, credentials: s.credentials,
+		routes: s.cfg.Routes(), load: s.load, credentials: s.credentials,
+		date: s.cfg.Wall(), expiryDate: s.cfg.ExpiryWall(), at: s.cfg.Backend.Now(), // read last, so that a stall makes no date early
 	}
 	if v.leads {
 		v.working = s.working
@@ -107,6 +108,14 @@ func (s *Service) date() time.Time {
 		return v.date.Add(s.cfg.Backend.Now() - v.at)
 	}
 	return s.cfg.Wall()
+}
+
+// expiryDate is the date by which sessions end, so whatever shows or compares the time that one has left goes by it.
+func (s *Service) expiryDate() time.Time {
+	if v := s.glance(); v != nil {
+		return v.expiryDate.Add(s.cfg.Backend.Now() - v.at)
+	}
+	return s.cfg.ExpiryWall()
 }
 
 // isRoomy reports whether the store is so far from full that it has room for any write of any user.
