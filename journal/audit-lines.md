@@ -21,4 +21,11 @@ A wrong password and a `NOPERM` left no line, and `user add` and a backup were l
 ## What it is not
 The lines are a process's own log, so whoever holds its host can change them. A flood from over 200 addresses hides other failed logins, apart from their count.
 A voter names a follower that has relayed or spliced a client, and a proxy in place of its programs. A change of users in a folder that the voters share is no order: the bundle's history has it.
-A TLS handshake that fails is logged only by the gateway, and only if it refused a certificate.
+The gateway logs a failed TLS handshake only if it refused a certificate.
+
+## Failed handshakes
+Voters first logged none, so nothing named a client that distrusted the fleet's authority. Their client and HTTP ports now do (`TestAVoterLogsFailedHandshakes`).
+
+- It is a kind of its own. As `login-failed`, the clients that give up in a storm of reconnections would crowd out the wrong passwords.
+- The line has one of a few fixed reasons, or the name of the caller's alert. Go's own errors can quote what the caller sent.
+- A caller that leaves before its hello is read gets no line, since that is what a load balancer's probe does. One that leaves later does, since some libraries send no alert when they distrust a certificate.

@@ -1,4 +1,4 @@
-// Package audit logs failed logins, refusals of permission and operators' orders, at a rate that no caller can raise.
+// Package audit logs failed logins and handshakes, refusals of permission and operators' orders, at a rate that no caller can raise.
 // See journal/audit-lines.md.
 package audit
 
@@ -22,9 +22,10 @@ type Kind string
 
 // The kinds.
 const (
-	LoginFailed Kind = "login-failed"
-	Refused     Kind = "refused"
-	Order       Kind = "order"
+	LoginFailed     Kind = "login-failed"
+	HandshakeFailed Kind = "handshake-failed"
+	Refused         Kind = "refused"
+	Order           Kind = "order"
 )
 
 // An Event holds no secret, and no key or value of a session. Nor may it hold text that a

@@ -56,7 +56,7 @@ func (s *server) serveClients(ln net.Listener) {
 		conn, isStranger := net.Conn(nc), !s.owners.Made(nc)
 		if s.needTLS {
 			s.handshakes.Add(1)
-			conn = secure(nc, config)
+			conn = s.secure(nc, config)
 			s.handshakes.Add(-1)
 			if conn == nil {
 				return
@@ -85,11 +85,11 @@ func (s *server) tlsClients() int {
 }
 
 // secure does a client's TLS handshake. If that fails it closes nc and returns nil.
-func secure(nc *loop.Socket, config *tls.Config) net.Conn {
+func (s *server) secure(nc *loop.Socket, config *tls.Config) net.Conn {
 	nc.LimitUntilTrusted()
 	nc.SetDeadline(time.Now().Add(handshakeTimeout))
 	conn := tls.Server(nc, config)
-	err := nc.Handshake(conn)
+	err := shakeHands(nc, conn, "client port", s.audit)
 	if err == nil {
 		nc.SetDeadline(time.Time{})
 		return conn

@@ -14,6 +14,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/users"
+	"example.com/muster/internal/serve/audit"
 	"example.com/muster/internal/serve/loop"
 	"example.com/muster/internal/serve/web"
 )
@@ -39,7 +40,7 @@ const (
 // That bounds their number, and idle ones cannot keep a probe out. For the one
 // exception, see protectFromEviction.
 func (s *server) serveHTTP(ln net.Listener) {
-	sniffed := &sniffedListener{Listener: ln, conns: make(chan net.Conn), closed: make(chan struct{})}
+	sniffed := &sniffedListener{Listener: ln, audit: s.audit, conns: make(chan net.Conn), closed: make(chan struct{})}
 	defer close(sniffed.closed)
 	handler := s.routes()
 	if !s.needPassword && !s.needTLS && fleet.IsLoopback(s.cfg.Host) {
@@ -108,6 +109,7 @@ func protectFromEviction(w http.ResponseWriter, r *http.Request) {
 // A sniffedListener yields connections that have been found to be with or without TLS.
 type sniffedListener struct {
 	net.Listener
+	audit  *audit.Log
 	conns  chan net.Conn
 	closed chan struct{}
 }
@@ -132,7 +134,7 @@ func (l *sniffedListener) sniff(nc *loop.Socket, config *tls.Config, mustLogIn b
 	conn := net.Conn(peeked)
 	if err == nil && first[0] == tlsHandshakeRecord {
 		secure := tls.Server(conn, config)
-		conn, err = secure, nc.Handshake(secure)
+		conn, err = secure, shakeHands(nc, secure, "HTTP port", l.audit)
 	}
 	if err != nil {
 		nc.Close()

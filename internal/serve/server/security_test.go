@@ -22,7 +22,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/openbug"
 )
 
 func TestASurveyNeedsTheOperatorsPermitForThatVoter(t *testing.T) {
@@ -254,19 +253,4 @@ func TestOneLoginsWaitingRequestsAreBounded(t *testing.T) {
 	if awaitTurn(pace) {
 		t.Error("a request has joined a queue of a minute")
 	}
-}
-
-// The voter hangs up after it has dealt with the failure, so a line would be in its log by then.
-func TestOpenBugAVoterLogsNoFailedHandshake(t *testing.T) {
-	g := newGroup(t, secured)
-	g.start(g.config(0))
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, 7)}}
-	conn, err := dialer.Dial("tcp", g.fleet.Addr(0, 0))
-	g.must(err)
-	defer conn.Close()
-	if tls.Client(conn, &tls.Config{ServerName: "another"}).Handshake() == nil {
-		t.Fatal("the handshake has succeeded")
-	}
-	io.Copy(io.Discard, conn)
-	openbug.Shows(t, !strings.Contains(g.logs.String(), "127.0.1.7"), "the voter's log does not name the client")
 }

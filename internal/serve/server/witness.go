@@ -119,7 +119,7 @@ func (s *server) turnClientsAway(ln net.Listener) {
 	loop.Accept(ln, maxAdmissions, s.log, func(nc *loop.Socket) {
 		conn := net.Conn(nc)
 		if s.needTLS {
-			conn = secure(nc, config)
+			conn = s.secure(nc, config)
 		}
 		if conn == nil {
 			return
