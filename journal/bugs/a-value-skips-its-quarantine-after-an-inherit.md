@@ -65,11 +65,24 @@ The patch stays out, since it changes the form of tokens and of stored sessions,
 ## A way that works in the store
 
 Both failures come from naming the take. In [a second patch](../patches/a-token-names-its-quarantine.diff) the token has the length of the quarantine instead. The session keeps that with the alias, and so does its heir.
-When an heir gives the alias up, its group refuses it for that long. The pool's own quarantine begins later, so no honest take is refused, and the entry ends by itself.
+When an heir gives the alias up, its group refuses it for that long. The entry ends by itself. The pool's own quarantine begins later, so it seemed that no honest take would be refused: but see below.
 
-It passes all four tests of the first patch, with the table empty after the quarantine. So a fix is possible, and this is the one to finish. It stays out because it changes tokens and stored sessions, and these parts are missing:
+It passes all four tests of the first patch, with the table empty after the quarantine. It stays out because it changes tokens and stored sessions, and these parts are missing:
 
 - the feature level of ops, parcels and backups that have the new label, and what a group below level 8 does with the longer token;
 - the length in the tokens of `ALIAS.SCAN`, and for an alias that a write adds with `RESERVE`;
 - an index by deadline, since every entry now walks the whole table, and a charge to `max_store_mib`;
 - any test of its snapshots, parcels or tokens, and any run on real processes.
+
+### It also refuses honest takes
+
+The patch counts one quarantine twice, in two groups, and is right only if the pool's count ends last. Otherwise the pool gives the value out, and the write that adds it gets `ERR TAKEN`, whatever its key.
+
+| the pool's count ends first when | shown |
+|---|---|
+| the pool is replaced by one with a shorter quarantine, as the manual says to change it | in the store: an hour became a second, and a minute later a new take was refused for another key |
+| the sessions' group is down for a while, since its log time then stands still | by reading |
+| a lossy `recover` of the pool's group loses the quarantine | by reading |
+
+That would put a refusal into plain use, to close a window in which no two sessions share a value. So the patch was not finished.
+The next thing to try is to refuse only the key that the reservation named, which a session would then have to pass to its heirs. The longer token must also wait until every group is at level 8, since release 7 refuses it.
