@@ -1,6 +1,6 @@
 # Twelve mutants that survived, and two false alarms
 
-At `7f459d6c` twelve of 884 mutants survived, and a search of fresh seeds failed twice. None of these showed a fault of the product, and no product code has changed.
+At `7f459d6c` twelve of 884 mutants survived, and a search of fresh seeds failed twice. Only the second seed showed a fault of the product, and it was at first taken for a false alarm.
 
 ## The seeds
 
@@ -15,9 +15,8 @@ The simpler rule, that any quoted fence fits an unanswered write, would have pas
 **Seed 910008057 of `TestRandomWithEvents` (a data group) failed `liveness`.** The simulated operator starts a `recover` every 1.5 s, without waiting for the last. Sixteen shared each survey, and each then had the chosen log read, on a disk that took 37 s for that.
 So that process was ten minutes late for every roll call. The timeouts were doubling, and by reading the next would have been long enough.
 
-A repeat now ends if an earlier command is still reading that log, but only on a disk that reads slowly. **This is a lighter workload**, with the same limit of time.
-What it no longer tries is true of the product too: many `recover` commands at once delay a voter by one reading of its log each.
-In `TestRepeatsOfARecoverDoNotQueueUpAtASlowDisk` the era begins at about 290 s, and without the change at 840 s.
+The simulated operator was then changed, so that a repeat ended if an earlier command was still reading a slow disk. **That was a lighter workload, and hid a real delay.**
+It has been undone: the workload is as it was, and [the product is fixed](../bugs/repeats-of-a-recover-queued-at-a-slow-disk.md).
 
 ## The mutants
 
@@ -40,5 +39,5 @@ No test has lost a step or a check.
 
 **Second reading** (another model), by reading only:
 - The glimpses are as strict, but for the histories that were wrongly refused. One can fill in only a stamp that the model does not know, and changes no value, owner or existence.
-- The repeats of a `recover` are **lighter**, as is said above, and only on a slow disk. The old run hid no loss, but it did show a real delay, which no test now shows.
+- The repeats of a `recover` were **lighter**, until that was undone. The old run hid no loss, but it did show a real delay.
 - The mutants' tests only gain cases or names. `latchesBesideASleeper` now waits 5 s, so it no longer tries a kill straight after the restarts, when the leader has nothing to refuse.

@@ -15,17 +15,17 @@ At `f66cea77`, with seed 77219 and no `-ease`, all 98 scenarios ran, with 13.8 m
 A tester's own recorder [raised further alarms](../bugs/alarms-of-the-last-storms.md) on that build.
 
 ## Seeds
-Each search gave all 29 random scenarios an equal share. Since `a5ea2733` nothing has changed in the protocol, the store or the timers.
+Each search gave all 29 random scenarios an equal share. From `a5ea2733` to `f66cea77` nothing changed in the protocol, the store or the timers.
 
 | commit | first seed | seeds | failures |
 |---|--:|--:|---|
-| `7f459d6c` | 910000000 | 8,700 | two, both [the simulator's](../changed-tests/twelve-survivors-and-two-false-alarms.md), and mended |
+| `7f459d6c` | 910000000 | 8,700 | [two](../changed-tests/twelve-survivors-and-two-false-alarms.md), both mended |
 | `87f8829a` | 920000000 | 6,950 | none |
-| `a5ea2733` | 930000000 | 20,300 | the three below, which are not mended |
+| `a5ea2733` | 930000000 | 20,300 | the three below, which were mended later |
 
-- **930009490 of `TestRandomEnrolment`, `no-receipt`.** The referee is wrong. The leader refused a claimant at entry 119, when the group had no record and needed no receipt. It applied its first record's entry in the same turn, and the referee judges a message when that turn sends it.
-- **930004926 of `TestRandomInTwoSites`, `liveness`.** A witness latched rightly. The simulated operator always orders through the first latched process, which for 30 minutes did not hear slot 3, though the other four did. Both had slow disks, so its surveys may have timed out. A fault of the product is not ruled out.
-- **930013401 of `TestRandomMoves`, `liveness`.** A `recover` with a salvage was abandoned eleven times, since its founder lacked the pieces that the order named. A founder keeps only the pieces that came last, and the simulated operator's commands overlapped beside a slow disk. That this is the cause comes from reading.
+- **930009490 of `TestRandomEnrolment`, `no-receipt`.** [The referee was wrong](../changed-tests/a-refusal-from-before-the-first-record.md).
+- **930004926 of `TestRandomInTwoSites`, `liveness`.** A `recover` [never heard a refused copy on a slow disk](../bugs/a-recover-never-heard-a-slow-refused-copy.md).
+- **930013401 of `TestRandomMoves`, `liveness`.** Overlapping commands [took away each other's salvaged sessions](../bugs/a-repeat-of-a-recover-undid-its-salvage.md).
 
 ## Mutants
 All 884 ran at `7f459d6c`, and twelve survived. [Each is now caught](../changed-tests/twelve-survivors-and-two-false-alarms.md), in a run of its own. The whole set has not run since.

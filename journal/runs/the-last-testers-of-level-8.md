@@ -35,7 +35,7 @@ Each had 100 bytes and three aliases, one of them a pool's address. A load and a
 ## Leads that nobody has followed
 - `"async"` with `roll_call = "fenced"` or `pod_zones`, and one stale follower that blocks a waiver while two voters are down.
 - One fleet of the walk asked for `recover --side`, and one `site lose` of a witness's host timed out.
-- Many `recover` commands at once delay a voter on a slow disk by one reading of its log each. The simulated operator [no longer does that](../changed-tests/twelve-survivors-and-two-false-alarms.md).
+- Many `recover` commands at once delayed a voter on a slow disk by one reading of its log each. That [has since been fixed](../bugs/repeats-of-a-recover-queued-at-a-slow-disk.md).
 - A paused host admitted a removed user for 13.8 s, where the manual says about ten.
 - `rotate operator` once failed to sign the deeds again within its 10 s, with one host frozen and one dead.
 - The Nudsf gateway's check of schemas after restoring a large storage has not been timed.

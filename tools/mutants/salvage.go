@@ -8,7 +8,10 @@ var salvageMutants = []mutant{
 		{"store/session/adopt.go", "s.loadSalvaged(salvaged, empty)", "_ = empty"},
 	}},
 	{"salvage: a founder does without some pieces", "TestNoEraBeginsWithoutTheSessionsThatItsOrderNames", []edit{
-		{"protocol/voter/salvaged.go", " || want.Pieces != len(s.pieces)", ""},
+		{"protocol/voter/salvaged.go", " || want.Pieces != sent", ""},
+	}},
+	{"salvage: a repeat of a recover undoes the first", "TestARepeatOfARecoverDoesNotTakeAwayItsSalvagedSessions", []edit{
+		{"protocol/voter/salvaged.go", "case !bytes.Equal(piece, s.pieces[index]):", "case bytes.Equal(piece, piece):"},
 	}},
 	{"salvage: a holder is founded before its taker", "TestAGroupThatIsBeingRetiredGetsItsSessionsBack", []edit{
 		{"operate/rescue/redo.go", "holders[g] = p.holdersFor(g)", "holders[g] = nil"},

@@ -51,8 +51,11 @@ func (w *World) sawNote(id witness.ID) {
 	}
 }
 
-// precedesEnrolment reports whether a process has yet to apply the entry from which its answers need receipts.
-func (w *World) precedesEnrolment(p *Process) bool { return w.noted != nil && len(p.used) == 0 }
+// precedesEnrolment reports whether a process gave an answer before it applied the entry from which its answers need receipts.
+// The referee sees any other answer at once, but a refusal only when the turn ends, and that may have applied the entry since.
+func (w *World) precedesEnrolment(p *Process, asked moment, at witness.Position) bool {
+	return w.noted != nil && (len(p.used) == 0 || asked == unasked && at.Index < p.usedSince)
+}
 
 // RandomEnrolment has an operator enrol a group under faults, and migrate it whenever it has stopped before
 // that is done. Until then the promises hold for two unsound slots, and afterwards for any number.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
@@ -296,5 +298,35 @@ func TestAMigrationWhoseFounderLosesItsDiskCanBeRepeated(t *testing.T) {
 		latched(w, w.processes[0], migrateAdvice)
 		migrated(w)
 		kept()
+	})
+}
+
+// The refusal leaves when the turn ends, by when the group has a record. Seed 930009490 of TestRandomEnrolment met this.
+func TestARefusalFromBeforeTheFirstRecordNeedsNoReceipt(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := w.FormUnenrolled(1)
+		leader := five[0]
+		old := supersede(w, &five[4])
+		w.Idle(100 * time.Hour)
+		w.Run(second)
+		claims := w.Catch(is[message.Claim])
+		twin := five[4].Twin(old)
+		w.Await("the copy claims", func() bool { return slices.ContainsFunc(claims.Caught, func(p Packet) bool { return p.To == leader }) })
+		applied := leader.Status().Applied
+		acks := w.Catch(func(p Packet) bool {
+			return p.holds(pb.MsgAppResp) && p.Body.(*message.Raft).Message.GetIndex() > applied
+		})
+		w.NameWitnesses()
+		w.Enrol(leader)
+		w.Await("the first record is stored", func() bool { return len(acks.Caught) >= 3 })
+		leader.Pause()
+		for _, trap := range []*Trap{claims, acks} {
+			trap.Lift()
+			trap.Release(leader)
+			w.Run(5 * ms)
+		}
+		leader.Resume()
+		refused(w, twin, evidence.SupersededStorage)
+		enrolled(w)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 )
 
@@ -357,9 +358,8 @@ func TestOneOrderRecoversALargeGroupThatIsSlowToLoad(t *testing.T) {
 			w.Run(2 * load)
 			for _, p := range five {
 				if !rots {
-					p.input(func(now time.Duration) {
-						_, err := p.voter.LoggedHolding(now)
-						w.Require("it reads its log", err == nil)
+					p.input(func(time.Duration) {
+						p.voter.LoggedHolding(func(_ voter.Logged, err error) { w.Require("it reads its log", err == nil) })
 					})
 				}
 			}

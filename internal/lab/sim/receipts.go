@@ -41,6 +41,9 @@ type entryOfEra struct{ era, index uint64 }
 // A moment orders the arrival of requests and the sending of notes, even within one turn.
 type moment uint64
 
+// unasked is the moment of a refusal of a claim, for which any receipt that covers its entry will do.
+const unasked moment = 0
+
 func (r *receipts) nextMoment() moment {
 	r.moments++
 	return r.moments
@@ -50,6 +53,8 @@ func (r *receipts) nextMoment() moment {
 type vouching struct {
 	// used are those whose receipts count, by the last roster that it has applied.
 	used witness.List
+	// usedSince is the entry that gave it its first, if it has applied that in this turn.
+	usedSince uint64
 	// receipts has how far each record's replies have reached.
 	receipts map[witness.Ref]*receipt
 }
@@ -60,7 +65,11 @@ type receipt struct {
 	counter uint64
 }
 
-func (v *vouching) follow(r *roster.Roster) {
+func (v *vouching) follow(e voter.Event) {
+	r := e.Roster
+	if len(v.used) == 0 && len(r.Records) > 0 && e.Kind == voter.Applied {
+		v.usedSince = e.Entry.GetIndex()
+	}
 	v.used = append(v.used[:0], r.Records...)
 	v.used = slices.DeleteFunc(v.used, func(record witness.Ref) bool { return record.ID == r.Joining })
 }
@@ -93,7 +102,7 @@ func (r *referee) answers(p *Process, asked moment, at witness.Position, version
 		had := p.receipts[ref]
 		return had != nil && had.sentAt > asked && had.end.Founding == at.Founding && had.end.Compare(at) >= 0 && had.counter >= version
 	})
-	if !covered && !r.world.precedesEnrolment(p) { // no excuse covers this
+	if !covered && !r.world.precedesEnrolment(p, asked, at) { // no excuse covers this
 		r.world.Fail("no-receipt", "%v gives an answer that reflects %v, and has no receipt for it", p, at)
 	}
 	r.world.tally["witness: answers with a receipt"]++

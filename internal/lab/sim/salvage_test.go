@@ -402,3 +402,21 @@ func TestAPlanNamesAFileThatItDoesNotUseAndALevelThatItRaises(t *testing.T) {
 		recoverAllLosingNoHashSlot(f)
 	})
 }
+
+// Seed 930013401 of TestRandomMoves met this.
+func TestARepeatOfARecoverDoesNotTakeAwayItsSalvagedSessions(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		rollBackAcross(f, func() { moveTo(f, 1); bar(f) })
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		w, part := f.Groups[1], plan.Stages[0][0]
+		era, first := w.Roster().Era, plan.Begin(part)
+		f.accepts(part)
+		w.recovering = first
+		w.prepare(first, part, func() {
+			w.prepare(plan.Begin(part), part, func() { w.recover(first, w.processes[0], part.Finding, w.now) })
+		})
+		f.Await("the first command's order begins an era", func() bool { return w.Roster().Era != era && w.look().IsNoted() })
+		awaitPart(f, plan, plan.Stages[1][0])
+		stillHas(f, 1, "ue")
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -107,8 +108,7 @@ func (w *World) SurveySide(p *Process, side string, then func(orders.Plan)) {
 	})
 }
 
-// readWinner completes a finding, if its winner can be read. Runs repeat a command every second or two, but
-// no operator would queue those up behind one that is still reading a slow disk. So such a repeat ends here.
+// readWinner completes a finding, if its winner can be read.
 func (w *World) readWinner(f rescue.Finding, then func(rescue.Finding)) {
 	winner := f.Survey.Slots[f.Survey.Winner]
 	if winner.Last.Index == 0 {
@@ -117,17 +117,13 @@ func (w *World) readWinner(f rescue.Finding, then func(rescue.Finding)) {
 		return
 	}
 	w.reachSlot(f.Survey, f.Survey.Winner, func(p *Process) {
-		if p.logIsAwaited && p.Dir.slowness.Log+p.Dir.slowness.Note > 0 {
-			return
-		}
-		p.logIsAwaited = true
-		p.input(func(now time.Duration) {
-			log, err := p.voter.LoggedHolding(now)
-			p.logIsAwaited = false
-			if err == nil {
-				f.Log, f.Arrivals = &log.Holding, log.Arrivals
-				w.After(w.latency(), func() { then(f) })
-			}
+		p.input(func(time.Duration) {
+			p.voter.LoggedHolding(func(log voter.Logged, err error) {
+				if err == nil {
+					f.Log, f.Arrivals = &log.Holding, log.Arrivals
+					w.After(w.latency(), func() { then(f) })
+				}
+			})
 		})
 	})
 }

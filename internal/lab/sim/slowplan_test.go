@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 )
 
@@ -44,4 +46,29 @@ func TestRepeatsOfARecoverDoNotQueueUpAtASlowDisk(t *testing.T) {
 			w.Order(orders.Recover, five[0])
 		}
 	})
+}
+
+// The slot's last figure was that of its voter's quick disk. Seed 930004926 of TestRandomInTwoSites met this.
+func TestARecoverWaitsForARefusedCopyOnASlowDisk(t *testing.T) {
+	for _, reading := range []time.Duration{17 * second, 70 * second} {
+		variant(t, reading.String(), func(w *World) {
+			w.Be(LoneWitness)
+			a, b, c, d, e := idling(w)
+			twin := d.Twin(supersede(w, &d))
+			refused(w, twin, evidence.SupersededStorage)
+			twin.Dir.Slow(Slowness{Log: reading})
+			kill(b, c, d, e)
+			restart(&b, &c, &d, &e)
+			w.Catch(func(p Packet) bool { return is[message.Prepare](p) && p.Body.(*message.Prepare).Order == nil })
+			w.Run(5 * second)
+			d.Kill()
+			w.Excuse()
+			called := a.voter.Counters().RollCalls
+			for era, began := w.Roster().Era, w.now; w.Roster().Era == era; w.Run(1500 * ms) {
+				w.Require("the recover begins an era", w.now < began+20*reading)
+				w.Order(orders.Recover, a)
+			}
+			w.Require("its first roll call succeeds", a.voter.Counters().RollCalls == called+1)
+		})
+	}
 }

@@ -46,20 +46,11 @@ func (v *Voter) ExportCopy(now time.Duration, hashSlots []keyspace.Range, done f
 	})
 }
 
-// AddSalvaged keeps a piece, which must have passed [session.ReadItems]. The first of another name replaces all. A repeat does nothing.
+// AddSalvaged keeps a piece, which must have passed [session.ReadItems]. A repeat does nothing.
 func (v *Voter) AddSalvaged(name string, index int, piece []byte) error {
-	s := &v.salvaged
-	if index == 0 && name != s.name {
-		*s = salvaged{name: name}
-	}
-	switch {
-	case v.isLed():
-		*s = salvaged{}
+	if v.isLed() {
+		v.salvaged = salvaged{}
 		return errors.New("its group has a leader")
-	case name != s.name || index > len(s.pieces):
-		return errors.New("it has restarted, or another command has sent it other sessions")
-	case index == len(s.pieces):
-		s.pieces = append(s.pieces, piece)
 	}
-	return nil
+	return v.salvaged.add(name, index, piece)
 }

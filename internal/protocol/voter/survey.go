@@ -51,6 +51,11 @@ func (s *survey) timedOut() bool {
 	for _, r := range s.Respondents {
 		answered[r.Slot] = true
 	}
+	for slot := range s.clock.Shape.Slots() {
+		if !answered[slot] && len(s.operators) > 0 && s.timer.AwaitsRefused(slot) {
+			return false
+		}
+	}
 	return s.timer.Over(!slices.Contains(answered[:s.clock.Shape.Slots()], false))
 }
 

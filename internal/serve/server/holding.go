@@ -19,9 +19,7 @@ func (s *server) holding(_ http.ResponseWriter, r *http.Request, _ []byte) (any,
 }
 
 func (s *server) loggedHolding(_ http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
-	return ask(r.Context(), s, whileTheClientWaits, func(answer func(voter.Logged, error)) {
-		answer(s.voter.LoggedHolding(s.loop.Now()))
-	})
+	return ask(r.Context(), s, whileTheClientWaits, func(answer func(voter.Logged, error)) { s.voter.LoggedHolding(answer) })
 }
 
 func (s *server) amend(w http.ResponseWriter, r *http.Request, body []byte) (any, error) {

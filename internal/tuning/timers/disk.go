@@ -86,6 +86,7 @@ type diskTimes [roster.MaxSlots][]diskFigure
 type diskFigure struct {
 	roster.Process
 	whole, write time.Duration
+	refused      bool // only an operator would choose the process. The latest such figure is its slot's first
 }
 
 // figuresPerSlot bounds the figures that a slot's processes can have kept.
@@ -95,7 +96,7 @@ const figuresPerSlot = 8
 func (t *diskTimes) heard(p roster.Process, whole, write time.Duration) {
 	others := slices.DeleteFunc(t[p.Slot], func(r diskFigure) bool { return r.Addr == p.Addr && r.Bound == p.Bound })
 	others = others[max(len(others)+1-figuresPerSlot, 0):]
-	t[p.Slot] = append(others, diskFigure{p, min(max(whole, 0), years), min(max(write, 0), years)})
+	t[p.Slot] = append(others, diskFigure{Process: p, whole: min(max(whole, 0), years), write: min(max(write, 0), years)})
 }
 
 func (t *diskTimes) of(boot roster.BootKey) diskFigure {
@@ -113,6 +114,14 @@ func (t *diskTimes) slack(boot roster.BootKey) time.Duration { return scansPerSt
 // writeSlack is what to add to a timeout in which a process makes a subdirectory.
 func (t *diskTimes) writeSlack(boot roster.BootKey) time.Duration {
 	return scansPerStep * t.of(boot).write
+}
+
+// refusedSlack is slack for the refused process of a slot that was heard last, if any.
+func (t *diskTimes) refusedSlack(slot int) time.Duration {
+	if figures := t[slot]; len(figures) > 0 && figures[0].refused {
+		return scansPerStep * figures[0].whole
+	}
+	return 0
 }
 
 // groupSlack is slack for the slowest slot, this process included. It goes by each slot's
