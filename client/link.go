@@ -73,15 +73,6 @@ func (r Raw) TakesLinks(key []byte) bool {
 func (r Raw) askLevel(l *links, key []byte) {
 	ctx, cancel := context.WithTimeout(r.client.ctx, askLevelEvery)
 	defer cancel()
-	level, err := r.FeatureLevel(ctx, key)
-	l.taken.Store(err == nil && level >= linksLevel)
-}
-
-// FeatureLevel asks a key's group for the feature level that it has reached.
-func (r Raw) FeatureLevel(ctx context.Context, key []byte) (int, error) {
-	call := callFor(key)
-	defer call.recycle()
-	call.add("CLIENT", "LEVEL")
-	level, err := numberOf(r.client.repeat(ctx, judging, call))
-	return int(level), err
+	has, _ := r.HasLevel(ctx, key, linksLevel)
+	l.taken.Store(has)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -36,16 +37,24 @@ const (
 // Heirs learn of their sessions from [HandedOver] events, or from [Client.List]. If those events would overflow
 // a group's buffer, the handovers go at the pace of the consumers that are working. The owner is shut out at once all the same.
 //
-// It returns how many sessions it knows to have been handed over, even with an error. A group that is down does not stop the others.
+// It returns how many sessions it knows to have been handed over, even with an error. It does not know of a step whose
+// reply was lost just as that group's hash slots changed. A group that is down does not stop the others.
 // It may be repeated, and several survivors may call it at once. Each should have [Options.Owner] or be among the heirs that it names,
 // so that one which has been fenced itself can fence no other. Below feature level 8 only the second has that effect.
 // The error is ErrFenced if an heir or this process has itself been fenced, and otherwise
 // ErrUnknown if only part of the work was done.
 func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (handedOver int, err error) {
-	return c.Raw().FenceOwner(ctx, owner, how, func() {})
+	handedOver, err = c.Raw().FenceOwner(ctx, owner, how, func() {})
+	if errors.Is(err, errCountLost) {
+		err = nil
+	}
+	return handedOver, err
 }
 
+var errCountLost = fmt.Errorf("%w: the fence is complete, but the count of one step was lost with its reply, as hash slots moved", ErrUnknown)
+
 // FenceOwner is the client's. It calls shutOut, once or more, when every group has fenced the owner and only handovers are left.
+// If it returns nil, the count is exact. So it returns ErrUnknown also if all the work is done, and only the count is in doubt.
 func (r Raw) FenceOwner(ctx context.Context, owner string, how Fencing, shutOut func()) (handedOver int, err error) {
 	c := r.client
 	var fenced sync.Map
@@ -56,6 +65,7 @@ func (r Raw) FenceOwner(ctx context.Context, owner string, how Fencing, shutOut 
 	}
 	var w fleetWrite
 	var count atomic.Int64
+	var uncounted atomic.Bool
 	err = c.inAllGroups(ctx, fencingsAtOnce, func(ctx context.Context, a anchor) error {
 		options, err := c.withSender(ctx, a, options)
 		if err != nil {
@@ -63,10 +73,14 @@ func (r Raw) FenceOwner(ctx context.Context, owner string, how Fencing, shutOut 
 		}
 		for cursor := "0"; ; {
 			reply, err := c.doAnchored(ctx, lasting, append([]any{"OWNER.FENCE", a.key, owner, "CURSOR", cursor, "ID", rand.Text()}, options...)...)
-			err = w.step(reply, err)
-			f := fieldsOf(reply, &err)
+			if reply == nil && errors.Is(err, errStaleInDoubt) && len(how.Heirs) > 0 {
+				uncounted.Store(true)
+			}
+			var malformed error // apart from err, since a reply beside an error counts too
+			f := fieldsOf(reply, &malformed)
 			next := f.text()
 			count.Add(f.number())
+			err = cmp.Or(w.step(reply, err), malformed)
 			if err == nil && cursor == "0" {
 				fenced.Store(a, true)
 				if !slices.ContainsFunc(*c.fleet.anchors.Load(), isFree) {
@@ -82,7 +96,9 @@ func (r Raw) FenceOwner(ctx context.Context, owner string, how Fencing, shutOut 
 			cursor = next
 		}
 	})
-	if !errors.Is(err, ErrFenced) {
+	if err == nil && uncounted.Load() {
+		err = errCountLost
+	} else if !errors.Is(err, ErrFenced) {
 		err = w.outcome(err)
 	}
 	return int(count.Load()), err
@@ -96,8 +112,9 @@ func (c *Client) withSender(ctx context.Context, a anchor, options []any) ([]any
 	if c.options.Owner == "" {
 		return options, nil
 	}
-	level, err := c.Raw().FeatureLevel(ctx, []byte(a.key))
-	if level < namedFencesLevel {
+	// Any user may make this read, whatever its prefixes. It lists next to nothing.
+	takes, err := c.hasLevel(ctx, namedFencesLevel, "OWNER.FENCES", a.key, "AFTER", "\xff")
+	if !takes {
 		return options, err
 	}
 	return append(slices.Clip(options), "BY", c.options.Owner), nil

@@ -49,11 +49,17 @@ func (c *Client) doAnchored(ctx context.Context, effect effect, args ...any) (ra
 	defer call.recycle()
 	call.anchored = true
 	reply, err := c.perform(ctx, effect, call)
-	if err == nil && call.uncovered {
+	switch {
+	case err == nil && call.uncovered:
 		err = c.coverAnchor(ctx, string(call.key))
+	case err == errStale && call.aging.inDoubt:
+		err = errStaleInDoubt
 	}
 	return reply, err
 }
+
+// errStaleInDoubt follows an attempt that got no answer. A group recalls no reply under an anchor that it has outlived.
+var errStaleInDoubt = fmt.Errorf("%w", errStale)
 
 // perform is do, for a command that has been built.
 func (c *Client) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {

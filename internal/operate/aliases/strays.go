@@ -79,11 +79,11 @@ func (r *Repair) takeStray(ctx context.Context, alias, key, successor string) er
 // The session's value may well name the address, so it is best that nobody else gets it.
 func (r *Repair) supersede(ctx context.Context, s client.Session[[]byte], stray, successor string) (replacement string, _ error) {
 	pools, _ := r.strays.pools()
-	level, err := r.Client.Raw().FeatureLevel(ctx, []byte(s.Key))
+	hasSuccessors, err := r.Client.Raw().HasLevel(ctx, []byte(s.Key), session.SuccessorsLevel)
 	if err != nil {
 		return "", err
 	}
-	if alias := string(pools.AliasIn(successor, []byte(stray))); alias != "" && level >= session.SuccessorsLevel {
+	if alias := string(pools.AliasIn(successor, []byte(stray))); alias != "" && hasSuccessors {
 		err := r.rewrite(ctx, s, client.Unalias(stray), client.Alias(alias))
 		if !errors.Is(err, client.ErrAliasTaken) && !errors.Is(err, client.ErrFull) && !errors.Is(err, client.ErrRejected) {
 			return alias, err

@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/session"
 )
 
 // The commands by which clients set up a connection.
@@ -102,6 +103,17 @@ func (c *Conn) selectDatabase(call *resp.Call) {
 	c.replyOK(call)
 }
 
+// tellLevel answers CLIENT LEVEL from what this voter has applied. No group that serves is below the floor.
+func (c *Conn) tellLevel(call *resp.Call) {
+	switch level := c.service.cfg.Backend.Sessions().Level(); {
+	case !call.Ended():
+	case level < session.FloorLevel:
+		call.Fail("CLUSTERDOWN this voter has yet to load its group's state: ask the leader")
+	default:
+		c.reply().Integer(int64(level))
+	}
+}
+
 func (c *Conn) client(call *resp.Call) {
 	switch {
 	case call.Option("TERMS"):
@@ -157,9 +169,7 @@ func (c *Conn) client(call *resp.Call) {
 			c.reply().Integer(c.service.cfg.Backend.Sessions().Now().Milliseconds())
 		}
 	case call.Option("LEVEL"):
-		if call.Ended() {
-			c.reply().Integer(int64(c.service.cfg.Backend.Sessions().Level()))
-		}
+		c.tellLevel(call)
 	case call.Option("IDWINDOW"):
 		if call.Ended() {
 			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))

@@ -1,18 +1,21 @@
 package frontend
 
 import (
-	"slices"
+	"strings"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/store/session"
 )
 
-// The Go client leaves BY out of a fence if it is told a level below 8.
-func TestOpenBugAVoterThatHasLoadedNothingTellsItsLevel(t *testing.T) {
+func TestAVoterThatHasLoadedNothingTellsNoLevel(t *testing.T) {
 	s, b := newService(1, Config{})
 	b.follows = true
 	w := dial(s)
-	w.arrive(frame("CLIENT", "LEVEL"))
-	got := show(w.read())
-	openbug.Shows(t, slices.Equal(got, []string{"0"}) || slices.Equal(got, []string{"1"}), "it answers %q", got)
+	if got := w.ask(b, "CLIENT", "LEVEL"); !strings.HasPrefix(got, "-CLUSTERDOWN") {
+		t.Errorf("with nothing loaded, it answers %q", got)
+	}
+	b.store.RaiseLevel(session.EighthLevel)
+	if got := w.ask(b, "CLIENT", "LEVEL"); got != "8" {
+		t.Errorf("a follower answers %q", got)
+	}
 }

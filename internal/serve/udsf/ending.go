@@ -37,8 +37,8 @@ const (
 
 // expiryOptions returns those that end the subscription in the request's path at an instant.
 func (q *request) expiryOptions(at time.Time) ([]client.Option, error) {
-	level, err := q.Fleet.Raw().FeatureLevel(q.ctx, []byte(q.key(subscriptions, q.id)))
-	if level < lingeringLevel {
+	lingers, err := q.Fleet.Raw().HasLevel(q.ctx, []byte(q.key(subscriptions, q.id)), lingeringLevel)
+	if !lingers {
 		return []client.Option{client.CancelTimer(endTimer), client.ExpiresAt(storable(at))}, err
 	}
 	end := client.Timer{Name: endTimer, At: storable(at), Every: endRetry}
