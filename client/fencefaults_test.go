@@ -85,11 +85,12 @@ func ownerInGroup1(t *testing.T, s *stage, mishaps ...mishap) (string, *client.C
 	s.play("none")
 	owner, c := unique("owner"), s.connect(t, client.Options{})
 	for i := range sessionsToCount {
-		must(client.Bytes(c).Create(t.Context(), fmt.Sprint("{", inGroup1, "}", owner, i), owner, nil, client.TTL(time.Hour)))
+		must(client.Bytes(c).Create(t.Context(), fmt.Sprint(inGroup1, owner, i), owner, nil, client.TTL(time.Hour)))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.script = &script{command: "owner.fence", with: "\r\n" + c.Raw().Anchors()[1] + "\r\n", mishaps: mishaps}
+	anchor := c.Raw().Anchors()[1]
+	s.script = &script{command: "owner.fence", with: fmt.Sprintf("FENCE\r\n$%d\r\n%s\r\n", len(anchor), anchor), mishaps: mishaps}
 	return owner, c
 }
 
