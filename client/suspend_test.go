@@ -10,6 +10,7 @@ import (
 	"unique"
 
 	"example.com/muster/client/internal/coalesce"
+	"example.com/muster/internal/lab/openbug"
 )
 
 // connectAt gives a group a new connection, to a voter whose log time is as given.
@@ -91,6 +92,27 @@ func TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup(t *testing.T) {
 		}
 		client.cancel()
 	}
+}
+
+// A voter that has been cut off since the write's first attempt tells the log time of that attempt, however long the pause was.
+func TestOpenBugAMovedWriteBelievesAVoterThatHasServedNothing(t *testing.T) {
+	client := newClient(Options{})
+	defer client.cancel()
+	client.poller = new(coalesce.Poller)
+	former, next := newGroup(client, 0, []string{"127.0.0.1:1"}), newGroup(client, 1, []string{"127.0.0.1:2"})
+	connectAt(former, time.Hour)
+	moved := &call{effect: lasting, began: clock(), expires: clock() + patience}
+	moved.aging = aging{inDoubt: true, group: former, logLead: logLead{true, time.Hour - clock()}}
+	asked := make(chan error, 1)
+	go func() { asked <- next.takeOverAging(t.Context(), moved) }()
+	for ; len(asked) == 0; runtime.Gosched() { // it gives up by itself if this test stalls
+		if batch, _ := former.conn.nextBatch(nil, 0); len(batch) > 0 {
+			former.mu.Lock()
+			former.conn.inFlight.pop().finish(fmt.Appendf(nil, ":%d\r\n", time.Hour.Milliseconds()), nil)
+			former.mu.Unlock()
+		}
+	}
+	openbug.MayShow(t, <-asked == nil, "the write may be repeated on that voter's word alone")
 }
 
 func TestAMovedWriteDoesNotWaitForEverForItsFormerGroup(t *testing.T) {

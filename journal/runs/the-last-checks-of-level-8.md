@@ -12,7 +12,7 @@ At `f66cea77`, with seed 77219 and no `-ease`, all 98 scenarios ran, with 13.8 m
 | `proxy` | no breach, but [a forgery was none either](../changed-tests/a-forged-owner-that-a-move-explained.md) |
 | the others | held. Among them are both pauses of 40 s, both drains with racing copies, and `pods` and `machines`, which had starved in [the rehearsal](a-rehearsal-of-the-outside-check.md) |
 
-A tester's own recorder [raised further alarms](../bugs/alarms-of-the-last-storms.md) on that build.
+A tester's own recorder [raised further alarms](alarms-of-the-last-storms.md) on that build.
 
 ## Seeds
 Each search gave all 29 random scenarios an equal share. From `a5ea2733` to `f66cea77` nothing changed in the protocol, the store or the timers.
