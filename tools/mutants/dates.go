@@ -22,6 +22,9 @@ var dateMutants = []mutant{
 	{"dates: two clocks of three leave no doubt", "TestTwoSlowClocksAmongThreePutTheDateInDoubt", []edit{
 		{"protocol/voter/clocks.go", "dates[min(len(dates), c.shape.Quorum())-1]", "dates[len(dates)/2]"},
 	}},
+	{"dates: a date that was refused holds back the next", "TestNoReadOvertakesADateThatPassedWhileTheLeaderLackedReceipts", []edit{
+		{"protocol/voter/logtime.go", "if l.refusesClients() {", "if false {"},
+	}},
 	{"held births: the leader never tells the store the date", "TestClocksThatWereAheadForAWhileRefuseNoNewIDWhenThatTimeComes", []edit{
 		{"protocol/voter/logtime.go", "l.Sessions.NeedsReckoning(date) {", "false {"},
 	}},
