@@ -23,3 +23,5 @@ With no fault, 200 keys of each kind were read in a loop:
 | `SET` with `PXAT` | either | 0 | |
 
 The manual now says that such a session can be read until its timer fires.
+
+A rerun raised the same alarm for sessions that had been written in time. That was [a bug](../bugs/a-read-overtook-a-date-after-a-witness-outage.md), now fixed.
