@@ -23,7 +23,7 @@ var dateMutants = []mutant{
 		{"protocol/voter/clocks.go", "dates[min(len(dates), c.shape.Quorum())-1]", "dates[len(dates)/2]"},
 	}},
 	{"dates: a date that was refused holds back the next", "TestNoReadOvertakesADateThatPassedWhileTheLeaderLackedReceipts", []edit{
-		{"protocol/voter/logtime.go", "if l.refusesClients() {", "if false {"},
+		{"protocol/voter/logtime.go", "if l.Sessions.Restoration().Closed || l.unwitnessed {", "if false {"},
 	}},
 	{"held births: the leader never tells the store the date", "TestClocksThatWereAheadForAWhileRefuseNoNewIDWhenThatTimeComes", []edit{
 		{"protocol/voter/logtime.go", "l.Sessions.NeedsReckoning(date) {", "false {"},

@@ -110,7 +110,7 @@ func (l *leader) nextDate() time.Duration {
 	if !ok || l.dating.pending || !l.knowsDate() || !l.drain.pause.Over() || l.clocks.hurriedAt != 0 && !l.clocks.confirmsExpiries(l.clock.Now) {
 		return l.nextTurn()
 	}
-	if l.refusesClients() { // it would refuse the date too, and the next would be spaced behind the first reads
+	if l.Sessions.Restoration().Closed || l.unwitnessed { // it would be refused, and the next would be spaced behind the first reads
 		return l.nextTurn()
 	}
 	return max(l.dating.next, l.clock.Now+min(due-max(l.expiryDate(), 0), longestStall/2))
