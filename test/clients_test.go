@@ -106,7 +106,7 @@ func relay(probe []string, command ...string) connector {
 			for lines.Scan() {
 				if failure, failed := strings.CutPrefix(lines.Text(), "failed: "); failed {
 					return "", errors.New(failure)
-				} else if !strings.HasPrefix(lines.Text(), "-> Redirected") { // as redis-cli says
+				} else if lines.Text() != "" && !strings.HasPrefix(lines.Text(), "-> Redirected") { // as redis-cli says, and after an error
 					return lines.Text(), nil
 				}
 			}

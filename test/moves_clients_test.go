@@ -45,7 +45,7 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := newTwoGroups(t)
 			homes := g.Config.Peers(0)
-			client := connect(t, homes)
+			client, stalls := connect(t, homes), rigtest.WatchStalls(t)
 			var calls, closings, refusals atomic.Int64
 			ctx, stop := context.WithCancel(t.Context())
 			ended := make(chan struct{})
@@ -61,6 +61,7 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 						inDoubt++
 					case strings.Contains(fmt.Sprint(reply, err), "TRYAGAIN moving") && time.Since(began) >= time.Second:
 						// The documented answer once a move has taken a second. It must not have counted.
+					case stallExplains(stalls, began, reply, err): // go-redis has spent its attempts on such a move
 					case name == "rueidis" && wasClosed(err) && closings.Add(-1) >= 0:
 					case name == "rueidis" && wasSpent(err) && refusals.Add(-1) >= 0:
 					case name == "go-redis" && (redis.HasErrorPrefix(err, "MOVED") || wasSpent(err)) && refusals.Add(-1) >= 0:

@@ -4,11 +4,13 @@ package test
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
@@ -29,10 +31,19 @@ func wasClosed(err error) bool {
 
 func wasSpent(err error) bool { return strings.Contains(fmt.Sprint(err), "has since come here") }
 
+var turnedAway = regexp.MustCompile(`\b(MOVED|TRYAGAIN)\b`)
+
+// stallExplains reports whether a call was turned away after the machine had used up half of the
+// second for which a voter holds a reply during a move. Such a call has not been applied.
+func stallExplains(stalls *rigtest.Stalls, began time.Time, reply string, err error) bool {
+	return turnedAway.MatchString(fmt.Sprintln(reply, err)) && time.Since(began) >= time.Second && stalls.Since(began) >= time.Second/2
+}
+
 // INCR has no ID, so an error, a lost write or a doubled one shows in the count.
 //
 // A voter closes the connections that it has redirected if it leads again, as on a starved machine, or if their
-// hash slot comes back. Only rueidis may notice the second. Only then is a command repeated, and its count must still be right.
+// hash slot comes back. Only rueidis may notice the second. Only then, or if a stall of the machine has held up
+// a move, is a command repeated, and its count must still be right.
 func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 	for name, connect := range map[string]connector{
 		"go-redis": goRedis(3), "rueidis": newRueidis, "redis-py": redisPy, "ioredis": ioredis,
@@ -42,7 +53,15 @@ func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 			t.Parallel()
 			f := rigtest.New(t, rig.Options{Groups: 2, Settings: rigtest.Calm})
 			voters := f.Boot()
-			client := connect(t, []string{voters[0][0].Addr()})
+			client, stalls := connect(t, []string{voters[0][0].Addr()}), rigtest.WatchStalls(t)
+			increment := func(key string) (string, error) {
+				for {
+					began := time.Now()
+					if got, err := client(t.Context(), "INCR", key); !stallExplains(stalls, began, got, err) {
+						return got, err
+					}
+				}
+			}
 			var rounds atomic.Int64
 			var over atomic.Bool
 			var load sync.WaitGroup
@@ -61,14 +80,14 @@ func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 				for ; !over.Load() && !t.Failed(); rounds.Add(1) {
 					for i := range 24 {
 						key, want := fmt.Sprint("ue:", i), fmt.Sprint(rounds.Load()+1)
-						got, err := client(t.Context(), "INCR", key)
+						got, err := increment(key)
 						if wasSpent(err) {
 							refused++
-							got, err = client(t.Context(), "INCR", key)
+							got, err = increment(key)
 						}
 						if wasClosed(err) {
 							closed++
-							got, err = client(t.Context(), "INCR", key)
+							got, err = increment(key)
 						}
 						if err != nil || got != want {
 							t.Errorf("increment %s of counter %d got %q, %v", want, i, got, err)

@@ -34,13 +34,16 @@ type group struct {
 	attackTime time.Duration
 	// unjudged counts the attacks that met an election and a stalled machine at every try.
 	unjudged int
+	stalls   *rigtest.Stalls
+	// promoted is a time from just before the preferred voter was seen to lead.
+	promoted time.Time
 }
 
 func newGroup(t testing.TB) *group {
 	if testing.Short() {
 		t.Skip("the race detector, which runs the short tests, multiplies a voter's memory")
 	}
-	g := &group{t: t}
+	g := &group{t: t, stalls: rigtest.WatchStalls(t)}
 	t.Cleanup(func() {
 		if g.unjudged > 0 && !t.Failed() {
 			rigtest.Skip(t, fmt.Errorf("the machine is too busy to tell whether %d attacks cause elections", g.unjudged))
@@ -69,6 +72,7 @@ func (g *group) boot() {
 		}
 	}
 	g.voters = g.Boot()[0]
+	g.promoted = time.Now()
 	g.PromotePreferred(g.voters) // or leadership would pass to it during an attack
 	// Long keys make every listing with a pattern costly.
 	g.withClient(func(c *client) error {
@@ -128,6 +132,10 @@ func (g *group) suffer(prepare func(*client) *attack, least time.Duration, count
 	if used > storeMiB<<20/2 {
 		g.boot()
 	}
+	// An earlier stall can cause an election at once, or a handover seconds later, and this attack would be blamed.
+	for try := 0; try < 3 && g.stalls.Since(g.promoted) > 0; try++ {
+		g.boot()
+	}
 	// Counting begins before the leader is found, so that no election can depose it uncounted.
 	elections, stall := g.elections(), g.watchMachine()
 	bystander := g.dial()
@@ -136,6 +144,7 @@ func (g *group) suffer(prepare func(*client) *attack, least time.Duration, count
 		if err := asSetback(recover()); err != nil {
 			o.err = errors.Join(o.err, err)
 			time.Sleep(time.Second) // for the election, if that was the cause
+			g.Leader(g.voters...)   // which must wait for the end of a stall
 		}
 		o.stall, o.elections, o.peakMiB = stall(), g.elections()-elections, g.peakMiB()
 	}()
