@@ -64,7 +64,7 @@ The next run took 1,582 s, on a calmer host. Both passed, and [another test fail
 
 Both now run in the last turn, with the tests of capacity, so that no other package shares their disk. They are still unchanged.
 Each has a bound on time that is its point: a move of a few keys must end within the second for which a reply is held, and contending transfers must not starve.
-Two attempts to [take that bound out](changed-tests/stock-clients-on-a-starved-machine.md) had only made the first weaker. A host that stalls an otherwise idle machine for a second can still fail it.
+Two attempts to [take that bound out](changed-tests/stock-clients-on-a-starved-machine.md) had only made the first weaker. It now [excuses a stall of the machine that it has measured](changed-tests/a-measured-stall-is-not-a-voters-fault.md).
 
 ## What is left to try
 

@@ -108,3 +108,10 @@ About 480 tests ran once each, and 18 failed. **Six of those have no fix:**
 
 Beside those twenty fleets five drills failed a wait of 90 s, with median writes of 0.35 to 8 s, and three so reported promise 3 or 4 as broken. None reported a wrong answer.
 Four of the five were run with about half as many fleets beside them, and the same injected trouble, and passed. `drain` was not. The fast tests of seven packages passed with a pause every two seconds.
+
+## A third hunt: a host that stalls
+
+CI's host stood still for about a second, and a leader stepped down. To imitate that, the whole process tree of a test was frozen by a cgroup, or its file system was frozen, for 0.7 to 1.5 s every few seconds.
+Both deposed leaders. About a dozen fleets shared six cores meanwhile.
+
+Two tests of stock clients failed, each because a move outlasted the second for which a reply is held. [They were changed](changed-tests/a-measured-stall-is-not-a-voters-fault.md). No test saw a wrong answer.

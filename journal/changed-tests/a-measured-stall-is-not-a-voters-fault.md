@@ -1,0 +1,14 @@
+# A measured stall is not a voter's fault
+
+CI's host once stood still for about a second. So the long tests with voters [were run on such a host](../crowded-tests.md#a-third-hunt-a-host-that-stalls).
+
+`rigtest.WatchStalls` syncs a file of its own every 20 ms, and records each gap of 200 ms or more. It asks no voter, so a slow voter on a sound machine is not excused.
+
+| test | how it failed | change |
+|---|---|---|
+| `TestStockClientsSeeOnlyRedirectsInAResize` | A stall held up a move for a second, and rueidis got the documented `TRYAGAIN moving` | A call that got `MOVED` or `TRYAGAIN` is made again if it took a second or more, **and** the machine stood still for half a second of it. The count must still be exact, so the call must not have been applied |
+| `TestStockClientsSeeOnlyRedirectsDuringMoves` | In a stalled move go-redis spent its four attempts, and returned `MOVED` | The same excuse. The call must not have counted |
+| The relay to `redis-cli` and the scripts | It did not | It skips the empty line that `redis-cli` prints after an error, since a test can now go on after one |
+| The attacks of `test/hostile` | They did not. By reading, a stall at the end of one attack can cause an election in the next, which is then blamed | An attack gets a new group if the machine has stalled since the last one was started. After a failed write, elections are counted only once there is a leader again. No election is excused that was not before |
+
+[Two earlier replacements](stock-clients-on-a-starved-machine.md) were taken back, because they passed when every parcel was delayed by 1.5 s. With that delay, this one fails for rueidis and `redis-cli`, on a machine whose load average was over 200.
