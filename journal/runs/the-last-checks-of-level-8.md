@@ -22,6 +22,7 @@ Each search gave all 29 random scenarios an equal share. From `a5ea2733` to `f66
 | `7f459d6c` | 910000000 | 8,700 | [two](../changed-tests/twelve-survivors-and-two-false-alarms.md), both mended |
 | `87f8829a` | 920000000 | 6,950 | none |
 | `a5ea2733` | 930000000 | 20,300 | the three below, which were mended later |
+| `0aaa616b`, which mends them | 940000000 | 5,800 | none |
 
 - **930009490 of `TestRandomEnrolment`, `no-receipt`.** [The referee was wrong](../changed-tests/a-refusal-from-before-the-first-record.md).
 - **930004926 of `TestRandomInTwoSites`, `liveness`.** A `recover` [never heard a refused copy on a slow disk](../bugs/a-recover-never-heard-a-slow-refused-copy.md).
