@@ -175,14 +175,14 @@ func (f OwnerFence) outlasts(other OwnerFence) bool {
 	return other.TTL != Forever && (f.TTL == Forever || f.TTL > other.TTL)
 }
 
-// RestoreFences is only for `muster recover`. It gives the groups that may have lost writes every fence of the others, and hands no session over.
-// Nothing is copied the other way, since a fence that has come back may have been lifted. It calls wrote, perhaps concurrently, after each write.
-func (r Raw) RestoreFences(ctx context.Context, mayHaveLost func(group int) bool, wrote func()) error {
+// RestoreFences is only for `muster recover`. It gives the groups that may lack fences every fence of those that have not gone back, and hands no session over.
+// Nothing is copied from the others, since a fence that has come back may have been lifted. It calls wrote, perhaps concurrently, after each write.
+func (r Raw) RestoreFences(ctx context.Context, wentBack, mayLack func(group int) bool, wrote func()) error {
 	c := r.client
 	var mu sync.Mutex
 	intact := map[[2]string]OwnerFence{}
 	err := c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
-		if mayHaveLost(a.group) {
+		if wentBack(a.group) {
 			return nil
 		}
 		return c.eachFence(ctx, a, func(f OwnerFence) {
@@ -197,7 +197,7 @@ func (r Raw) RestoreFences(ctx context.Context, mayHaveLost func(group int) bool
 		return err
 	}
 	return c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
-		if !mayHaveLost(a.group) {
+		if !mayLack(a.group) {
 			return nil
 		}
 		lacking := maps.Clone(intact)

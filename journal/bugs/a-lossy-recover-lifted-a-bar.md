@@ -6,7 +6,7 @@
 
 **Cause.** A bar is a write, and was lost with the others. Nothing asked the groups that still had it.
 
-**Fix.** The repair of aliases, which follows every lossy `recover` and is resumed if it stops, begins by copying bars from the groups that do not await it to those that do.
+**Fix.** The repair of aliases, which follows every lossy `recover` and is resumed if it stops, begins by copying bars from the groups that have lost nothing to those that await it.
 It uses `OWNER.FENCES` and `OWNER.FENCE`, so nothing new is sent or stored. Each bar keeps its prefix and its remaining time.
 Barring every listed owner in every group would have been shorter, but would spread a bar that had been lifted and has come back.
 

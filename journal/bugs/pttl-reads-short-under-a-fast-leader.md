@@ -20,6 +20,6 @@
 **Cost.** While [slow clocks beside a dead voter](../../docs/limits.md#slow-clocks-beside-a-dead-voter) delay an expiry, the time left includes that delay, and it falls at once when the clocks are corrected.
 A key with `PXAT` still shows no more than its TTL, so there this matters only after an outage.
 
-**Not chosen.** To go by the median while the date is in doubt would keep the bug, and by hours, when two of three running clocks are fast. To refuse `GT` and `LT` then would also refuse them for keys that have no date.
+**Not chosen.** To go by the median while the date is in doubt would keep the bug, and by hours, when two of three running clocks are fast. `GT` and `LT` were at first not refused then, which [was wrong](gt-and-lt-went-by-a-wrong-date.md).
 
 **Test.** `frontend.TestTimeLeftGoesByTheDateOfExpiries`, on the voter's thread and on porters, and `voter.TestASlowQuestionDoesNotPutAFastLeadersDateOfExpiriesAhead`.

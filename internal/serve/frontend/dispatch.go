@@ -134,11 +134,10 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		return admission
 	}
 
-	s.addDate(&call.Op)
 	if s.logsRefusalOf(call) {
 		call.Revoke()
 	}
-	if refusal := cmp.Or(c.judgeID(call), c.judgePlace(&call.Op), s.judgeDate(call), c.judgeRanges()); refusal != "" {
+	if refusal := cmp.Or(c.judgeID(call), c.judgePlace(&call.Op), s.judgeDate(call), s.addDate(&call.Op), c.judgeRanges()); refusal != "" {
 		call.Unproven = refusal
 	}
 	relay := c.chooseRelay(cmd, &call.Op)

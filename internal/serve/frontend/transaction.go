@@ -138,7 +138,6 @@ func (c *Conn) prepare(q *queued, call, own *resp.Call) (hashSlot int) {
 	switch {
 	case cmd.local == nil:
 		hashSlot = own.ParseForOneHashSlot(cmd.Command)
-		c.service.addDate(&own.Op)
 		c.transaction.badDate = cmp.Or(c.transaction.badDate, c.service.judgeDate(own))
 		if !c.confine(cmd, own) {
 			call.Fail(own.Failure)
@@ -248,7 +247,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
 	// So it is with a bad ID or token, whose refusal each then gets.
-	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t), c.judgePlaces(t), s.guardIDs(t, &guard), t.badDate)
+	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t), c.judgePlaces(t), s.guardIDs(t, &guard), t.badDate, s.addDates(t))
 	perform, writes, recalls := refusal == "", 0, 0
 	for _, q := range t.queue {
 		if q.call != nil && q.call.Op.Kind.Writes() {
