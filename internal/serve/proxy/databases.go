@@ -12,6 +12,13 @@ type Databases map[int]string
 // maxPrefix leaves most of a pattern's 128 bytes to the program.
 const maxPrefix = 32
 
+// numbered takes the argument of a SELECT.
+func (d Databases) numbered(word []byte) (number int, exists bool) {
+	number, err := strconv.Atoi(string(word))
+	_, exists = d[number]
+	return number, err == nil && exists
+}
+
 // ParseDatabases takes entries of the form N=PREFIX.
 func ParseDatabases(entries []string) (Databases, error) {
 	databases := Databases{}

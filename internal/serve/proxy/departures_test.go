@@ -213,3 +213,21 @@ func TestAWriteDoesNotWaitForItselfAsTheHolderOfItsAlias(t *testing.T) {
 		s.expectCalls("once INCR down", "aliased SESSION.CREATE k smf v")
 	})
 }
+
+func TestALostReplyStopsLaterWritesOnlyIfTheirProgramIsThere(t *testing.T) {
+	for _, hangsUp := range []bool{false, true} {
+		play(t, Config{}, func(s *stage) {
+			p := s.connect()
+			p.send("LPOP q", "SET x 1")
+			if hangsUp {
+				p.hangUp()
+			}
+			s.answer("once LPOP q", "-APPLIED~before")
+			if hangsUp {
+				s.answer("once SET x 1", "+OK")
+			}
+			s.expectCalls()
+			p.expect("closed")
+		})
+	}
+}

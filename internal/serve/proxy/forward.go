@@ -148,7 +148,7 @@ var (
 	errHalfDone  = errors.New("only some of its keys were written")
 )
 
-// conclude returns the reply to a command. If none would be true, it ends the connection and returns nil.
+// conclude returns the reply to a command. If none would be true, it returns nil, which ends the replies.
 func (c *conn) conclude(reply []byte, err error) []byte {
 	s := c.server
 	switch {
@@ -169,6 +169,8 @@ func (c *conn) conclude(reply []byte, err error) []byte {
 			}
 		}
 		return reply
+	case err == errReplyLost && c.hasDeparted() && !c.stopped.Load():
+		return nil // the write is known to be applied, and its program has hung up, so the later writes go on
 	case errors.Is(err, client.ErrUnknown), errors.Is(err, errReplyLost), errors.Is(err, errHalfDone):
 		s.closing(c.socket, unknownOutcome, err)
 		c.giveUp()

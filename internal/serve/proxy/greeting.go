@@ -7,7 +7,6 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -198,8 +197,8 @@ func (c *conn) ping(args [][]byte) []byte {
 }
 
 func (c *conn) selectDatabase(args [][]byte) []byte {
-	number, err := strconv.Atoi(string(args[0]))
-	if _, exists := c.server.cfg.Databases[number]; err != nil || !exists {
+	number, exists := c.server.cfg.Databases.numbered(args[0])
+	if !exists {
 		return failure(noSuchDatabase)
 	}
 	c.database = number
@@ -223,7 +222,7 @@ func (c *conn) client(args [][]byte) []byte {
 		c.name = string(args[1])
 		return ok
 	case len(args) == 1 && is(args[0], "UNORDERED"):
-		c.sequence.unordered = true
+		c.leaveSequence()
 		return ok
 	case len(args) == 2 && is(args[0], "PRIORITY"):
 		if err := c.priority.UnmarshalText(args[1]); err != nil {

@@ -92,3 +92,16 @@ func TestASplitReadOfAbsentKeysWorksWithVotersThatHaveNoStamps(t *testing.T) {
 		p.expect(":0")
 	})
 }
+
+func TestASplitReadSeesNoLaterWriteOfAConnectionThatBecomesUnordered(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p := s.connect()
+		p.send("MGET a b", "CLIENT UNORDERED", "SET a 2", "SET c 2")
+		for range 2 {
+			s.expectCalls("SESSION.GET a", "SESSION.GET b")
+			s.pass("a1 b1")
+		}
+		s.expectCalls("once SET a 2", "once SET c 2")
+		p.expect("*2 $1 1 $1 1", "+OK")
+	})
+}

@@ -1,8 +1,6 @@
 package proxy
 
 import (
-	"maps"
-	"slices"
 	"sync"
 
 	"example.com/muster/internal/serve/frontend/resp"
@@ -26,6 +24,7 @@ type survey struct {
 	framer      resp.Framer
 	transaction []int // the hash slot of an open one
 	printer     printer
+	database    int
 }
 
 // nextCommand is input.next, and notes the place.
@@ -34,7 +33,7 @@ func (c *conn) nextCommand(limit int) ([][]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.from, s.framer, s.transaction = c.input.taken, c.input.framer, s.transaction[:0]
-	s.printer = printer{}
+	s.printer, s.database = printer{}, c.database
 	if t := c.transaction; t != nil {
 		s.printer = printer{true, t.digest}
 	}
@@ -58,8 +57,8 @@ func (c *conn) makeSurvey() {
 	})
 }
 
-// surveyInput allows for any database, since the input may select another. Input that it cannot see may write anything.
-// It returns the fingerprints of the writes that it can see.
+// surveyInput takes the hash slots that the writes would have in any database. Input that it cannot see may write anything.
+// It returns the fingerprints of the writes that it can see, in order, each for the database that it is sent to.
 func (c *conn) surveyInput() (prints []fingerprint) {
 	s := &c.departure.survey
 	s.mu.Lock()
@@ -70,11 +69,15 @@ func (c *conn) surveyInput() (prints []fingerprint) {
 		return nil
 	}
 	s.unstarted.add(s.transaction)
-	prefixes := slices.Collect(maps.Values(c.server.cfg.Databases))
-	printers := slices.Repeat([]printer{s.printer}, len(prefixes))
+	databases, selected, printer := c.server.cfg.Databases, s.database, s.printer
 	for cmd, words := range c.server.commandsIn(s.framer, append([]piece{{bytes: c.input.buf[s.from:]}}, ahead...)) {
+		if cmd.Name == "SELECT" && cmd.Takes(len(words)) && !printer.inTransaction {
+			if number, exists := databases.numbered(words[1]); exists {
+				selected = number
+			}
+		}
 		writes := cmd.alwaysWrites()
-		if !cmd.Takes(len(words)) || !writes && cmd.rules&neverQueued == 0 && !printers[0].inTransaction {
+		if !cmd.Takes(len(words)) || !writes && cmd.rules&neverQueued == 0 && !printer.inTransaction {
 			continue
 		}
 		s.unstarted.subscribes = s.unstarted.subscribes || cmd.rules&changesConsumer != 0
@@ -82,14 +85,15 @@ func (c *conn) surveyInput() (prints []fingerprint) {
 			s.tours++
 			s.fence = ""
 			if s.tours == 1 && cmd.Name == "OWNER.FENCE" {
-				s.fence, s.hasOneDatabase = argumentsOf(words[1:]), len(c.server.cfg.Databases) == 1
+				s.fence, s.hasOneDatabase = argumentsOf(words[1:]), len(databases) == 1
 			}
 		}
-		own := len(prints) // the EXEC of an open transaction has one print, whatever the database
-		for i, prefix := range prefixes {
+		for number, prefix := range databases {
 			_, prefixed := cmd.appendOwn(nil, nil, prefix, words)
-			if print := printers[i].take(cmd, prefixed); print != 0 && len(prints) < mostGivenUp && !slices.Contains(prints[own:], print) {
-				prints = append(prints, print)
+			if number == selected {
+				if print := printer.take(cmd, prefixed); print.fitsAfter(len(prints)) {
+					prints = append(prints, print)
+				}
 			}
 			if writes {
 				r := c.server.reachOf(cmd, prefixed)
