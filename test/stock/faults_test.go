@@ -5,6 +5,7 @@ package stock
 import (
 	"fmt"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -151,24 +152,36 @@ func TestSomeLibrariesDropAWatchInAFailover(t *testing.T) {
 }
 
 // A redirect makes ioredis take its pipeline apart. If the next connection is then lost, each command takes a route of its own.
+// Those routes are drawn at random, and now and then they keep the order. So the test has several tries.
 func TestIoredisReordersAPipelineOnRedisToo(t *testing.T) {
 	t.Parallel()
-	c, ctx := startRedisCluster(t), t.Context()
-	ioredis := open(t, "ioredis", c.second.Options().Addr)
-	do := func(words ...string) {
-		_, err := ioredis.do(words...)
-		require.NoError(t, err)
+	const sent = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz"
+	for range 5 {
+		got := startRedisCluster(t).appendThroughAFailover(sent)
+		if strings.Join(slices.Sorted(slices.Values(got)), "") != sent {
+			t.Fatalf("the list is %q, which is not the same letters", got)
+		} else if !slices.IsSorted(got) {
+			return
+		}
 	}
-	do("get", "list")
+	t.Error("the letters have kept their order every time")
+}
+
+// appendThroughAFailover has ioredis send some letters in a pipeline, which is redirected and then cut. It returns the list.
+func (c redisCluster) appendThroughAFailover(letters string) []string {
+	t, ctx := c.t, c.t.Context()
+	ioredis := open(t, "ioredis", c.second.Options().Addr)
+	do := func(words ...string) error {
+		_, err := ioredis.do(words...)
+		return err
+	}
+	await(t, "it has its map", func() error { return do("get", "list") })
 	c.failOver()
 	require.NoError(t, c.replica.Do(ctx, "CLIENT", "PAUSE", time.Hour.Milliseconds(), "WRITE").Err())
-	const sent = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"
-	do("beginAppends", "list", sent)
+	require.NoError(t, do("beginAppends", "list", letters))
 	await(t, "the pipeline has followed its redirect", func() error { return rig.Says(c.replica.Info(ctx, "clients").Val(), "blocked_clients:1") })
 	c.dropClients(c.replica)
 	require.NoError(t, c.replica.ClientUnpause(ctx).Err())
-	do("awaitAppends")
-	if got := strings.Join(c.replica.LRange(ctx, "list", 0, -1).Val(), ""); got == sent || len(got) != len(sent) {
-		t.Errorf("the list is %q, which is not the same letters in another order", got)
-	}
+	require.NoError(t, do("awaitAppends"))
+	return c.replica.LRange(ctx, "list", 0, -1).Val()
 }

@@ -13,8 +13,10 @@ import (
 
 func (f *witnessed) obey(words string) {
 	f.t.Helper()
-	_, err := f.Obey(words)
-	must(f.t, err)
+	f.confirmBetweenElections(func() error {
+		_, err := f.Obey(words)
+		return err
+	})
 }
 
 // moveThree starts three voters at new addresses. Their old processes are frozen, so nothing shows that they have ended.
@@ -52,14 +54,17 @@ func TestStatusEndsTheWaitOfAGroupWhoseOtherWitnessHasReturned(t *testing.T) {
 	rig.Kill(f.Witnesses[0]...)
 	rig.RestartAll(f.Witnesses[1])
 	f.AwaitReady(f.Witnesses[1]...)
-	f.AwaitStatus("the record at the other was dropped", "waited for a minute")
-	f.Await("the groups have waited long enough", func() error {
-		out, err := f.Obey("recover")
+	f.AwaitStatus("the record at the other was dropped", "waited for a minute", "--all --dead w0")
+	// Each group has its own minute. A plan that is made between their ends covers one group, and lapses at the second.
+	f.Await("both groups have waited long enough", func() error {
+		out, _ := f.Run("recover", "--all", "--dead", "w0")
+		err := rig.Says(out, "Group 0 would seat", "Group 1 would seat")
 		if err != nil {
 			must(t, rig.Says(out, "once it has waited for a minute"))
 		}
 		return err
 	})
+	f.obey("recover")
 	f.expectServing(0)
 	f.expectServing(1)
 }

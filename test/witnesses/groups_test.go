@@ -59,7 +59,7 @@ func TestARecoverFromOldDisksGoesOnWithGreaterFences(t *testing.T) {
 		voters[slot] = f.Start(p.On(backups[slot]))
 	}
 	f.expectLatched(voters)
-	must(t, f.Recover(0))
+	f.mustRecover("--group=0")
 	if fence := f.saved[f.save(0)].Fence; fence <= lost {
 		t.Fatalf("fence %d follows fence %d", fence, lost)
 	}
@@ -158,8 +158,7 @@ func TestGroupsWithNoLeaderAreRecoveredWithoutAWitnessThatIsGone(t *testing.T) {
 			}
 			f.AwaitStatus("cannot restart until its witnesses answer", "--all --dead w1")
 			for _, which := range commands {
-				plan := f.MustRun("recover", which, "--dead=w1")
-				f.MustRun("recover", which, "--dead=w1", "--confirm", rig.PlanIn(plan))
+				f.mustRecover(which, "--dead=w1")
 			}
 			f.expectServing(0)
 			f.expectServing(1)

@@ -141,7 +141,7 @@ func TestAWitnessWithThreeCurrentDisksKeepsItsRecordsInDoubtUnlessToldOtherwise(
 	must(t, rig.Says(f.MustRun("recover", "--witness", "0"), "Will be in doubt"), f.Recover(witness.Group(0)))
 	f.expectLatched(f.groups[0])
 	f.AwaitStatus("its record is in doubt")
-	must(t, f.Recover(0))
+	f.mustRecover("--group=0")
 	f.expectWhole()
 
 	loseTwoDisks()
@@ -154,6 +154,6 @@ func TestAWitnessWithThreeCurrentDisksKeepsItsRecordsInDoubtUnlessToldOtherwise(
 	}
 	f.MustRun("recover", append(forget, rig.PlanIn(out))...)
 	f.expectLatched(f.groups[0])
-	must(t, f.Recover(0))
+	f.mustRecover("--group=0")
 	f.expectWhole()
 }

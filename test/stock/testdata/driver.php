@@ -12,13 +12,15 @@ while ($line = fgets(STDIN)) {
         if (getenv('REPLICAS')) {
             $client->setOption(RedisCluster::OPT_SLAVE_FAILOVER, RedisCluster::FAILOVER_DISTRIBUTE_SLAVES);
         }
+        $client->clearLastError();
         $result = match ($verb) {
             'hold' => $client->watch($args[0]) ?: throw new Exception('it could not watch'),
             'read' => $client->get($args[0]),
             'commit' => json_encode($client->multi()->set(...$args)->exec()),
             default => $client->$verb(...$args),
         };
-        echo $result === false && $verb != 'get' ? 'false: ' . $client->getLastError() : "=$result", "\n";
+        $error = $client->getLastError(); // phpredis gives false both for a missing key and for most errors
+        echo $result === false && ($verb != 'get' || $error !== null) ? "false: $error" : "=$result", "\n";
     } catch (Exception $e) {
         echo $e->getMessage(), "\n";
         if ($verb == 'hold') {
