@@ -1,4 +1,4 @@
-# A fully answered connection counted as given up (open)
+# A fully answered connection counted as given up
 
 **Found by** a tester (a model), on real processes.
 
@@ -7,11 +7,11 @@ The next `INCR k` got `ERR RESENT` in 5 of 24,880 cases, and in none of 4,880 wh
 
 **Cause.** A job fills its reply's place in `conn.run`, and only then calls `jobs.end`. A hang-up between the two finds an open job, and a program that has been silent for 100 ms.
 
-**Why it is open.** The suggestion was that `parting` and `noteGivenUp` go by the outbox's unfilled places, and not by open jobs. It was not built, since by reading it is not enough:
+**Fix.** The connection counts the replies that it owes, and that count falls before a reply can be read. It does not fall for a reply that is nil, nor once the connection has departed.
+`parting` and `noteGivenUp` go by it, and if nothing is owed no write counts as given up. So they decide as they did whenever the job happened to end first.
 
-- If the last job is a write, `pipelinePrints` still lists it as unanswered, and `noteGivenUp` counts that whether or not anything was owed.
-- An outbox that has stopped sending has no places, and a place that is filled with nil has no reply. Both must still count as owed.
+**Not chosen.** To go by the outbox's unfilled places is not enough. `pipelinePrints` still lists a last write as unanswered. And an outbox that has stopped sending has no places, though its replies are owed.
 
-A mistake there would apply a resend twice, which is worse than this refusal.
+**Cost.** Two atomic additions for each command that has a job. They were not timed.
 
-**Test.** `TestOpenBugAProgramThatReadEveryReplyCanCountAsHavingGivenUp` holds the moment open by filling the last place itself.
+**Test.** `TestAProgramThatReadEveryReplyHasNotGivenUp`. The tester's script, run beside the old build on a busy machine, had 0 refusals in 25,800 cases, against 6 in 25,560.

@@ -153,14 +153,13 @@ func (c *conn) makeJob() {
 	c.sequence.group = c.groupOf(r)
 	deadline, _ := l.Deadline()
 	if r.writes {
-		c.pipeline.unansweredWrites.Add(1)
 		r.ctx, r.done = context.WithDeadline(c.owed, deadline)
 		r.release = r.room.release
 	} else {
 		s := c.joinStretch(deadline)
 		r.ctx, r.done, r.release = s.ctx, s.leave, c.keepWhileTimely(r.room, r.hashSlots, false)
 	}
-	r.place, r.pipelined = c.out.reserve(), c.inPipeline(r.print)
+	c.expectAnswer(r)
 	j, _ := c.jobs.add(r, r.hashSlots)
 	c.jobs.putLast(j)
 	go func() {

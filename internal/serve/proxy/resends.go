@@ -68,7 +68,7 @@ func (c *conn) parting() *parting {
 	p := &c.departure.parting
 	p.once.Do(func() {
 		heldUp := c.heldUp.Load()
-		p.owed = heldUp || !c.jobs.isEmpty()
+		p.owed = heldUp || c.pipeline.owed.Load() > 0
 		p.stalled = c.out.stalledFor(heldUp) >= shortestPatience && !c.departure.progress.isMoving(map[*conn]bool{})
 	})
 	return p
@@ -94,8 +94,10 @@ func (c *conn) stayForReplies() {
 func (c *conn) noteGivenUp(unstarted []fingerprint) {
 	d := &c.departure
 	writes, answered := c.jobs.pipelinePrints()
-	if c.parting().owed || c.heldUp.Load() || !c.jobs.isEmpty() || d.survey.unstarted.bits != nil || d.survey.unstarted.unseen {
+	if c.parting().owed || c.heldUp.Load() || c.pipeline.owed.Load() > 0 || d.survey.unstarted.bits != nil || d.survey.unstarted.unseen {
 		writes = append(writes, answered...)
+	} else {
+		writes = nil // they have their replies, and their jobs are about to end
 	}
 	prints, unseen := printsAsSent(writes), false
 	switch {

@@ -81,34 +81,33 @@ func TestOpenBugANewWriteThatLooksLikeAResendIsDroppedUnseen(t *testing.T) {
 	})
 }
 
-// A job fills its reply's place a moment before it ends. The test fills the last place itself, to make that moment last.
-func TestOpenBugAProgramThatReadEveryReplyCanCountAsHavingGivenUp(t *testing.T) {
-	play(t, Config{}, func(s *stage) {
-		done := s.connect()
-		done.send("INCR n", "GET x")
-		time.Sleep(2 * shortestPatience)
-		s.answer("once INCR n", ":1")
-		done.expect(":1")
-		out := s.server.connections()[0].out
-		out.mu.Lock()
-		last := out.last
-		out.mu.Unlock()
-		out.fill(last, []byte(":7\r\n"))
-		done.expect(":7")
-		done.hangUp()
-		s.answer("GET x", ":7")
+// A job gives its reply a moment before it ends. The test gives the last reply itself, to make that moment last.
+func TestAProgramThatReadEveryReplyHasNotGivenUp(t *testing.T) {
+	for last, call := range map[string]string{"GET x": "GET x", "INCR x": "once INCR x"} {
+		play(t, Config{}, func(s *stage) {
+			done := s.connect()
+			done.send("INCR n", last)
+			time.Sleep(2 * shortestPatience)
+			s.answer("once INCR n", ":1")
+			done.expect(":1")
+			c := s.server.connections()[0]
+			c.jobs.mu.Lock()
+			r := c.jobs.last.requests[0]
+			c.jobs.mu.Unlock()
+			c.answer(r, []byte(":7\r\n"))
+			done.expect(":7")
+			done.hangUp()
+			s.answer(call, ":7")
 
-		p := s.connect()
-		p.send("INCR n")
-		time.Sleep(shortestPatience)
-		s.mu.Lock()
-		refused := len(s.calls) == 0
-		s.mu.Unlock()
-		openbug.Shows(s, refused, "a new write is refused, though the first program had all its replies")
-		if refused {
-			p.expect("-ERR RESENT...")
-		}
-	})
+			p := s.connect()
+			for _, write := range []string{"INCR n", "INCR x"} {
+				p.send(write)
+				time.Sleep(shortestPatience)
+				s.answer("once "+write, ":8")
+				p.expect(":8")
+			}
+		})
+	}
 }
 
 func TestAResendAfterAShortTimeoutIsRefused(t *testing.T) {
