@@ -24,4 +24,6 @@ With no fault, 200 keys of each kind were read in a loop:
 
 The manual now says that such a session can be read until its timer fires.
 
-A rerun raised the same alarm for sessions that had been written in time. That was [a bug](../bugs/a-read-overtook-a-date-after-a-witness-outage.md), now fixed.
+## Reruns
+With four times the fences, the old client counted too few in two storms of four. The fixed one raised neither alarm of owners in ten.
+One of those raised the timer's alarm for sessions that had been written in time. That was [a bug](../bugs/a-read-overtook-a-date-after-a-witness-outage.md), now fixed.
