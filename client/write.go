@@ -91,11 +91,12 @@ func Untag(name string) Option { return option("UNTAG", name) }
 // Aliases cost a write one more round trip, however many they are, unless they have the key's {hash tag}, or [Client.Reserve] has made it already.
 func Alias(alias string) Option { return func(w *write) { w.addAlias(reservation{alias: alias}) } }
 
-// Unalias removes an alias, if the session has it.
+// Unalias removes an alias, if the session has it. Of this and [Alias] for one name, the later option counts.
 func Unalias(alias string) Option {
 	return func(w *write) {
 		w.command.add("UNALIAS", alias)
 		w.removes = append(w.removes, alias)
+		w.aliases = slices.DeleteFunc(w.aliases, func(r *reservation) bool { return !r.isLookup && r.alias == alias }) // those are sent last
 	}
 }
 

@@ -3,10 +3,12 @@ package proxy
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/openbug"
 )
 
 // offer stands in for the Go client, which hands the consumer c a page. It reports whether that has been acknowledged.
@@ -50,6 +52,17 @@ func TestAnAcknowledgementNeverOvertakesAWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The consumer may have been unsubscribed through another proxy since the page was fetched. Here the fleet answers nothing.
+func TestOpenBugAPageThatWasFetchedAheadIsLentWithoutAskingTheFleet(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		s.offer()
+		time.Sleep(2 * loanTime)
+		p := s.connect()
+		p.send("EVENTS.READ - c")
+		openbug.Shows(s, strings.HasPrefix(p.next(), "*3 $26"), "a page is lent, though its subscription may have ended")
+	})
 }
 
 func TestConsumersAreBounded(t *testing.T) {
