@@ -9,6 +9,24 @@ That guess also counted toward the 16 MiB that may wait, so about 20 waiting DEL
 
 **Fix.** The guess counts only toward the window. A waiting write counts by its body, which is the memory that it holds.
 
-**Cost.** None measured. The guess still does not age, so after large writes only a few small DELETEs are under way at once.
+**Cost.** None measured.
 
 **Test.** `TestOnlyTheBodyOfAWaitingWriteCountsTowardItsRefusal`.
+
+## Hundreds at once were still refused
+
+**Found by** another tester (a model), at `8efbca6e`. After the same eight records, 400 tiny DELETEs at once got 120 to 133 refusals, burst after burst.
+
+**Cause.** About five guesses filled the window, and only 256 writes may wait. No deletion corrects the guess.
+
+**Fix.** The DELETE of a whole record gets no guess. It still waits for a feed that other writes have left behind.
+
+**Cost.** Next to none, since a deletion left the window as soon as it was done, whether or not the feed had its event.
+Records of 500 KB were deleted at once, in one run each. Of 80, a prompt callback heard of 68 before the fix and 67 after. Of 150, it heard of 69 and 67. That loss is [a known issue](writes-outran-the-feed-of-notices.md).
+
+**Test.** `TestOnlyAChangeToPartOfARecordCountsAsMuchAsTheLastWrites`.
+
+## What is left
+
+By reading, the first burst of patches after large writes meets the same limit. The guess was not made to age: a burst of patches of large records after a pause would then pass unpaced, and lose notices.
+A 503 is the lesser harm. `TestOpenBugSmallPatchesCountAsLargeLongAfterLargeWrites` shows the cause.

@@ -27,10 +27,8 @@ func (q *request) awaitFeed() error {
 	if !writesRecord || q.priority <= lowestEmergency {
 		return nil
 	}
-	p, bytes := q.paceOf(q.key(records, q.id)), len(q.body)
-	if q.r.Method != http.MethodPut || !strings.HasSuffix(q.r.Pattern, "/records/{id}") { // its event has the whole record
-		bytes = max(bytes, p.Usual())
-	}
+	p := q.paceOf(q.key(records, q.id))
+	bytes := q.shareOfWindow(p)
 	if q.changeFeeds.Load() > 0 {
 		p.Expect()
 	}
@@ -40,6 +38,15 @@ func (q *request) awaitFeed() error {
 	q.paced, q.pacedBytes = p, bytes
 	q.stamp.Modified = time.Now() // or the pages of its wait would seem to have handled it
 	return nil
+}
+
+// shareOfWindow returns what a write counts as while it is under way. The event of a change to part of a record has the whole record, so its size is a guess.
+// A deletion gets none. It leaves the window as soon as it is done, so a guess would hardly help the feed, and no deletion would correct it.
+func (q *request) shareOfWindow(p *pace.Pace) int {
+	if strings.HasSuffix(q.r.Pattern, "/records/{id}") && (q.r.Method == http.MethodPut || q.r.Method == http.MethodDelete) {
+		return len(q.body)
+	}
+	return max(len(q.body), p.Usual())
 }
 
 // leaveWindow ends what awaitFeed began, if anything.

@@ -276,3 +276,13 @@ func TestOpenBugAGatewayThatGetsNoPagesOutrunsTheFeed(t *testing.T) {
 		openbug.Shows(t, fill(p) > Window, "writes go on without bound, though the feed may be quick and behind")
 	})
 }
+
+func TestOpenBugSmallPatchesCountAsLargeLongAfterLargeWrites(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := quick(new(Group), "")
+		p.Wrote(time.Now(), Window)
+		time.Sleep(time.Hour)
+		p.Expect()
+		openbug.Shows(t, p.Usual() > chunk, "a few patches of tiny records fill the window of an idle gateway")
+	})
+}
