@@ -144,6 +144,18 @@ func TestAStandInHasItsOwnNameAndTakesNoPlaceFromItsGroup(t *testing.T) {
 	}
 }
 
+func TestAStandInMayRunOnTheReturningNodeThatWasPlannedForIt(t *testing.T) {
+	f, manifests := apply(t)
+	c := withANodeLost(t, f)
+	c, err := c.changed(c.Sites.With("n2", fleet.Lost), map[fleet.Voter]fleet.Host{firstVoter: {Name: "n2", Zone: "west"}}, nil)
+	check(t, err)
+	pod := standInOf(t, c, get[*apps.StatefulSet](manifests, "g0-s0")).Spec.Template.Spec
+	avoided := pod.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms[0].MatchFields
+	if len(avoided) != 1 || avoided[0].Values[0] != "n1" {
+		t.Errorf("it avoids %v", avoided)
+	}
+}
+
 func TestARolloutBesideALostSiteLeavesEachGroupAMajority(t *testing.T) {
 	spare := func(voters, firstVacant int) error {
 		serving := map[fleet.Voter]bool{}

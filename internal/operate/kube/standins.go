@@ -91,7 +91,7 @@ func (c *Cluster) standInFrom(set object, v fleet.Voter) object {
 			extend(container, "args", "--host="+fleet.HostOf(addr))
 		}
 	}
-	c.confine(podSpec, p, c.config.HostAt(addr).Zone)
+	c.confine(podSpec, p, c.config.HostAt(addr))
 	if len(c.config.PodZones) > 0 {
 		repin(podSpec, c.config.HostAt(addr).Zone)
 	}
@@ -121,13 +121,14 @@ func changeVariable(podSpec object, name, value string) {
 	}
 }
 
-// confine keeps a stand-in's pod in a zone, and off the lost nodes, which Kubernetes may still think ready. The scheduler
-// chooses the node, since it knows where there is room. If it must, it takes one that has another voter of the group.
-func (c *Cluster) confine(podSpec object, p pod, zone string) {
+// confine keeps a stand-in's pod in the zone of its planned node, and off the lost nodes, which Kubernetes may still think ready.
+// The planned node itself is never barred: it may be returning, and counts as lost until this stand-in serves.
+// The scheduler chooses the node, since it knows where there is room. If it must, it takes one that has another voter of the group.
+func (c *Cluster) confine(podSpec object, p pod, planned fleet.Host) {
 	delete(podSpec, "topologySpreadConstraints")
 	changeVariable(podSpec, "MUSTER_SPREAD", "false")
-	if len(c.Zones[zone]) > 0 {
-		field(podSpec, "nodeSelector")[zoneLabel] = zone
+	if len(c.Zones[planned.Zone]) > 0 {
+		field(podSpec, "nodeSelector")[zoneLabel] = planned.Zone
 	}
 	apart := field(podSpec, "affinity", "podAntiAffinity")
 	delete(apart, "requiredDuringSchedulingIgnoredDuringExecution")
@@ -136,7 +137,7 @@ func (c *Cluster) confine(podSpec object, p pod, zone string) {
 			object{"weight": 100, "podAffinityTerm": object{"topologyKey": nodeLabel, "labelSelector": object{"matchLabels": labels}}})
 	}
 	for _, site := range c.Sites.That(fleet.Lost) {
-		if _, isZone := c.Zones[site]; isZone {
+		if _, isZone := c.Zones[site]; isZone || site == planned.Name {
 			continue
 		}
 		required := field(podSpec, "affinity", "nodeAffinity", "requiredDuringSchedulingIgnoredDuringExecution")
@@ -159,7 +160,7 @@ func (c *Cluster) stopStandIns(ctx context.Context, voters []fleet.Voter) error 
 	return nil
 }
 
-// StopFormerStandIns frees the ports and memory of those that have been replaced. Each of the slots must serve at its second home.
+// StopFormerStandIns frees the ports and memory of those that have been replaced. Each of the slots must be held at its second home.
 // Their volumes stay until the slot returns home.
 func (c *Cluster) StopFormerStandIns(ctx context.Context, voters []fleet.Voter) error {
 	voters = slices.DeleteFunc(slices.Clone(voters), func(v fleet.Voter) bool { return c.config.SecondHome(v) == "" })
