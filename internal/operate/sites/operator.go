@@ -260,10 +260,21 @@ func (o *Operator) seatAll(ctx context.Context, site string) (*Layout, error) {
 		return l, nil
 	}
 	o.Report("starting %s for the hosts that are still lost, in their own zone", admin.Count(len(recalls), "stand-in"))
-	if err := o.Platform.Apply(ctx, Change{Note: "site return " + site, Sites: l.Sites, Start: recalls, Running: o.running}); err != nil {
+	if err := o.recall(ctx, l, site, recalls); err != nil {
 		return nil, err
 	}
 	return o.drive(ctx, nil, next)
+}
+
+// recall starts some slots' new stand-ins. It first stops those that were replaced earlier, since on Kubernetes they have the same ports.
+func (o *Operator) recall(ctx context.Context, l *Layout, site string, recalls []StandIn) error {
+	note := "site return " + site
+	if held := l.heldAtSecondHomes(recalls); len(held) > 0 {
+		if err := o.Platform.Apply(ctx, Change{Note: note, Sites: l.Sites, Settled: held}); err != nil {
+			return err
+		}
+	}
+	return o.Platform.Apply(ctx, Change{Note: note, Sites: l.Sites, Start: recalls, Running: o.running})
 }
 
 // A rule returns a group's next step, as those in steps.go do.

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -62,6 +63,39 @@ func TestARecalledStandInIsStoppedOnlyOnceItsSuccessorServes(t *testing.T) {
 		*second = Post{Host: recall.Place, Addr: recall.Place.Name + ":9003", Activity: activity}
 		if settled := l.settled("west"); slices.Equal(settled, []fleet.Voter{recall.Voter}) != (activity == Following) {
 			t.Errorf("with the activity %v, these are settled: %v", activity, settled)
+		}
+	}
+}
+
+// A changeList is a platform that only notes what it is told.
+type changeList struct {
+	Platform
+	changes []Change
+}
+
+func (p *changeList) Apply(_ context.Context, change Change) error {
+	p.changes = append(p.changes, change)
+	return nil
+}
+
+func TestARecallFirstStopsEarlierStandInsUnlessOneMayHoldTheSlot(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit  func(*Group, *Slot)
+		stops bool
+	}{
+		"the present one serves":   {func(*Group, *Slot) {}, true},
+		"the present one has died": {func(_ *Group, s *Slot) { s.Voter, s.Holder = Post{}, s.Second }, true},
+		"an earlier one serves":    {func(_ *Group, s *Slot) { s.Voter.Addr = "w2:9003" }, false},
+		"the group has no leader":  {func(g *Group, _ *Slot) { g.Condition = Electing }, false},
+	} {
+		l, p := backWithout(t, "west", "w1"), new(changeList)
+		recalls := l.Recalls("west")[:1]
+		g := l.group(recalls[0].Group)
+		c.edit(g, &g.Slots[recalls[0].Slot])
+		require.NoError(t, (&Operator{Platform: p}).recall(t.Context(), l, "west", recalls))
+		first, last := p.changes[0], p.changes[len(p.changes)-1]
+		if slices.Contains(first.Settled, recalls[0].Voter) != c.stops || len(last.Settled) > 0 || !slices.Equal(last.Start, recalls) {
+			t.Errorf("if %s, the changes are %+v", name, p.changes)
 		}
 	}
 }

@@ -24,7 +24,8 @@ type Change struct {
 	Start []StandIn
 	// Stop takes the second homes of slots that serve at their first.
 	Stop []fleet.Voter
-	// Settled are slots that serve at their second homes, so any earlier stand-in of theirs may stop. A host stops those unasked.
+	// Settled are slots that are held at their second homes, so any earlier stand-in of theirs may stop. A host stops those unasked.
+	// None of them may be in Start.
 	Settled []fleet.Voter
 	// Arrive ends the moves of slots that are held at their second homes. Only hosts have moves.
 	Arrive []fleet.Voter `json:"-"`

@@ -59,6 +59,17 @@ func (l *Layout) settled(site string) (voters []fleet.Voter) {
 	return voters
 }
 
+// heldAtSecondHomes returns those of some recalled slots whose present stand-in is the voter of a serving group, so that no earlier one is.
+func (l *Layout) heldAtSecondHomes(recalls []StandIn) (voters []fleet.Voter) {
+	for _, r := range recalls {
+		g := l.group(r.Group)
+		if s := g.Slots[r.Slot]; g.Condition == Serving && s.place().Addr == s.Second.Addr {
+			voters = append(voters, r.Voter)
+		}
+	}
+	return voters
+}
+
 // CheckWritesSafe returns an error if some zone could still save writes alone once a lost zone has returned, though it could not at the homes.
 func (l *Layout) CheckWritesSafe(site string) error {
 	after := l.with(site, fleet.InService)
