@@ -12,7 +12,7 @@ import (
 
 // serving asks the voters of some pods' groups, or with none of all. Kubernetes
 // would not do, since it calls the pods of a dead node ready for most of a minute.
-// It also returns the voters that serve, but are behind.
+// It also returns the voters that serve, but are behind, and notes where each serves.
 func (r *Rollout) serving(ctx context.Context, pods ...pod) (serving map[fleet.Voter]bool, behind []fleet.Voter, err error) {
 	if r.operator == "" {
 		r.operator, err = findOperator(ctx, r.namespace)
@@ -30,10 +30,16 @@ func (r *Rollout) serving(ctx context.Context, pods ...pod) (serving map[fleet.V
 		r.operator = ""
 	}
 	serving = map[fleet.Voter]bool{}
+	if r.servedAt == nil {
+		r.servedAt = map[fleet.Voter]string{}
+	}
 	for _, g := range slices.Concat(report.Groups, report.Witnesses) {
 		for slot, p := range g.Slots {
 			v := fleet.Voter{Group: g.Number, Slot: slot}
 			serving[v] = p.Condition.Serving()
+			if serving[v] {
+				r.servedAt[v] = p.Addr
+			}
 			if p.Behind {
 				behind = append(behind, v)
 			}
@@ -81,6 +87,11 @@ func checkSpare(wave []pod, serving map[fleet.Voter]bool, isVacant func(fleet.Vo
 
 // checkServing returns a wave's pods, or an error unless each is up to date and serves.
 func (r *Rollout) checkServing(ctx context.Context, wave []pod) ([]podState, error) {
+	if slices.ContainsFunc(wave, func(p pod) bool { return r.hasStandIn(p.Voter) }) { // the slot may be its home's, which was down until now
+		if _, _, err := r.serving(ctx, wave...); err != nil {
+			return nil, err
+		}
+	}
 	states, err := r.statesOf(ctx, wave)
 	if err == nil {
 		err = checkReady(states)
@@ -117,7 +128,7 @@ func (r *Rollout) statesOf(ctx context.Context, wave []pod) (states []podState, 
 	found := map[query][]podState{}
 	for _, p := range wave {
 		q, addr := query{p.Namespace, "app=muster," + anyOf(p.Kind(), numbers[p.Namespace])}, r.addrOf(p.Voter)
-		if r.hasStandIn(p.Voter) {
+		if addr == r.cluster.config.SecondHome(p.Voter) {
 			q.selector = everyStandIn
 		}
 		if found[q] == nil {

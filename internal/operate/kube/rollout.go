@@ -31,7 +31,8 @@ type Rollout struct {
 
 	cluster   *Cluster
 	namespace string
-	operator  string // the pod that last answered, if any
+	operator  string                 // the pod that last answered, if any
+	servedAt  map[fleet.Voter]string // where each slot was last seen to serve
 }
 
 // Run returns nil only if every voter serves, and has the manifests' form.
@@ -88,8 +89,21 @@ func (r *Rollout) Run(ctx context.Context) error {
 	return nil
 }
 
-// addrOf returns the first of a slot's homes that is not lost, or "".
+// addrOf returns the home whose pod a wave is to replace.
 func (r *Rollout) addrOf(v fleet.Voter) string {
+	if r.isBackHome(v) {
+		return r.servedAt[v]
+	}
+	return r.refugeOf(v)
+}
+
+// isBackHome reports whether a slot serves at its first home. That may still be lost, if `muster site return` has not finished.
+func (r *Rollout) isBackHome(v fleet.Voter) bool {
+	return r.servedAt[v] == r.Fleet.Addr(v.Group, v.Slot)
+}
+
+// refugeOf returns the first of a slot's homes that is not lost, or "".
+func (r *Rollout) refugeOf(v fleet.Voter) string {
 	for _, addr := range r.cluster.config.Homes(v) {
 		if !r.cluster.config.IsLost(fleet.HostOf(addr)) {
 			return addr
@@ -98,10 +112,10 @@ func (r *Rollout) addrOf(v fleet.Voter) string {
 	return ""
 }
 
-func (r *Rollout) isVacant(v fleet.Voter) bool { return r.addrOf(v) == "" }
+func (r *Rollout) isVacant(v fleet.Voter) bool { return r.refugeOf(v) == "" }
 
 func (r *Rollout) hasStandIn(v fleet.Voter) bool {
-	return !r.isVacant(v) && r.addrOf(v) == r.cluster.config.SecondHome(v)
+	return !r.isVacant(v) && r.refugeOf(v) == r.cluster.config.SecondHome(v)
 }
 
 var voterLabel = regexp.MustCompile(`\bvoter"?: *["']?([gw]\d+-s\d)`)
@@ -218,18 +232,21 @@ func (r *Rollout) replace(ctx context.Context, wave []pod, watch time.Duration) 
 	return len(old), r.watch(ctx, wave, fresh, watch)
 }
 
-// renewLostPods deletes the outdated pods that some stand-ins have relieved, so that they come back in the new form.
+// renewLostPods deletes the outdated pods that some stand-ins have relieved, or those stand-ins if they have been relieved in turn, so that they come back in the new form.
 // An upgrade can be finished without them, and their groups would then refuse the old build. It does not wait, since their nodes may be down.
 func (r *Rollout) renewLostPods(ctx context.Context, standIns []fleet.Voter) error {
 	for _, v := range standIns {
 		p := pod{Voter: v}
-		states, err := podsOf(ctx, namespaceOf(v, r.namespace), fmt.Sprintf("app=muster,%s=%d", p.Kind(), p.Number()))
+		idle, selector := r.Fleet.Addr(v.Group, v.Slot), fmt.Sprintf("app=muster,%s=%d", p.Kind(), p.Number())
+		if r.isBackHome(v) {
+			idle, selector = r.refugeOf(v), everyStandIn
+		}
+		states, err := podsOf(ctx, namespaceOf(v, r.namespace), selector)
 		if err != nil {
 			return err
 		}
-		home := podAt(r.Fleet.Addr(v.Group, v.Slot))
 		// One that is ready may hold the slot again, if `muster site return` has begun.
-		states = slices.DeleteFunc(states, func(s podState) bool { return s.name != home || !s.outdated || s.trouble == "" })
+		states = slices.DeleteFunc(states, func(s podState) bool { return s.name != podAt(idle) || !s.outdated || s.trouble == "" })
 		if err := startRemoving(ctx, states...); err != nil {
 			return err
 		}

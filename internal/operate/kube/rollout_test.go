@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/admin"
 )
 
 func TestARolloutTakesEachVoterOnceAndThoseThatAreDownFirst(t *testing.T) {
@@ -86,5 +87,34 @@ func TestARolloutDeletesTheOldPodsThatStandInsHaveRelieved(t *testing.T) {
 	check(t, r.renewLostPods(t.Context(), []fleet.Voter{{Slot: 0}, {Slot: 1}, {Slot: 2}}))
 	if got := string(require.File(t, dir, "changes")); got != "delete pod --ignore-not-found --wait=false -n core g0-s0-0\n" {
 		t.Errorf("it runs %q", got)
+	}
+}
+
+func TestARolloutReplacesThePodThatServesAfterAnUnfinishedReturn(t *testing.T) {
+	f, dir := newFleet(t), t.TempDir()
+	c := withANodeLost(t, f)
+	home, standIn := f.Addr(0, 0), c.config.SecondHome(firstVoter)
+	t.Setenv("PATH", dir)
+	for serves, idle := range map[string]string{home: standIn, standIn: home} {
+		const item = `{"kind": "StatefulSet", "metadata": {"name": %q}, "spec": {"replicas": 1}, "status": {"updateRevision": "new"}},
+			{"metadata": {"name": %q, "labels": {"controller-revision-hash": %q}}, "status": {"conditions": [{"type": "Ready", "status": %q}]}}`
+		items := map[string]string{
+			serves: fmt.Sprintf(item, setAt(serves), podAt(serves), "new", "True"),
+			idle:   fmt.Sprintf(item, setAt(idle), podAt(idle), "old", "False"),
+		}
+		script := fmt.Sprintf(`#!/bin/sh
+			case "$*" in
+			exec*) echo '{"groups": [{"slots": [{"addr": %q, "condition": %q}]}]}' ;;
+			get*stand-in*) echo '{"items": [%s]}' ;;
+			get*) echo '{"items": [%s]}' ;;
+			*) echo "$*" >"$PATH/change" ;;
+			esac`, serves, admin.Follower, items[standIn], items[home])
+		check(t, os.WriteFile(filepath.Join(dir, "kubectl"), []byte(script), 0o700))
+		r := Rollout{Fleet: f, cluster: c, namespace: "core", operator: "operator-0"}
+		states, err := r.checkServing(t.Context(), []pod{{Voter: firstVoter, Namespace: "core"}})
+		check(t, err, r.renewLostPods(t.Context(), []fleet.Voter{firstVoter}))
+		if change := string(require.File(t, dir, "change")); states[0].name != podAt(serves) || !strings.HasSuffix(change, " "+podAt(idle)+"\n") {
+			t.Errorf("while %s serves, it awaits %s, and runs %q", serves, states[0].name, change)
+		}
 	}
 }
