@@ -23,3 +23,4 @@ A key with `PXAT` still shows no more than its TTL, so there this matters only a
 **Not chosen.** To go by the median while the date is in doubt would keep the bug, and by hours, when two of three running clocks are fast. `GT` and `LT` were at first not refused then, which [was wrong](gt-and-lt-went-by-a-wrong-date.md).
 
 **Test.** `frontend.TestTimeLeftGoesByTheDateOfExpiries`, on the voter's thread and on porters, and `voter.TestASlowQuestionDoesNotPutAFastLeadersDateOfExpiriesAhead`.
+Both replace an expected-to-fail test, and a second reader (a model) found them as strict.

@@ -245,6 +245,8 @@ var (
 	errRepeat = errors.New("told to repeat")
 	// errWrong is a result other than the one that was due.
 	errWrong = errors.New("wrong answer")
+	// errNotice is a notice that the voter no longer leads, which only an election excuses.
+	errNotice = errors.New("told to wait for events elsewhere")
 )
 
 func (c client) check(command, prefix string) error {
@@ -277,7 +279,7 @@ func (g *group) withLeader(try func(leader int) error) (leader int) {
 		}
 		now := g.freshStatus(leader)
 		undisturbed := now.Role == voter.Leader && now.Term == term
-		if errors.Is(err, errWrong) || undisturbed && !errors.Is(err, errRepeat) {
+		if errors.Is(err, errWrong) || undisturbed && (errors.Is(err, errNotice) || !errors.Is(err, errRepeat)) {
 			g.Fatal(err)
 		}
 		g.Log(err)

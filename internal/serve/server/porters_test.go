@@ -56,7 +56,9 @@ func (c client) count(key string, from, times int, aside string) error {
 	io.WriteString(c, aside+"\r\nECHO end\r\n")
 	var notice error
 	for n := from + 1; n <= from+times; n++ {
-		notice = errors.Join(notice, c.takeNotice())
+		if notice == nil && from >= times*len(asides) { // the last aside has asked for one notice
+			notice = c.takeNotice()
+		}
 		if err := c.check("", fmt.Sprint(":", n, "\r")); err != nil {
 			return errors.Join(notice, err)
 		}
@@ -68,11 +70,7 @@ func (c client) count(key string, from, times int, aside string) error {
 	}
 }
 
-// errNotice is what a connection that has sent EXPIRED.NOTIFY hears, between two replies, when its voter stops leading.
-// Only an election excuses it.
-var errNotice = errors.New("told to wait for events elsewhere")
-
-// takeNotice reads that notice, if an array comes next. Any other array is a wrong answer.
+// takeNotice reads what a voter that stops leading sends after EXPIRED.NOTIFY, if an array comes next. Any other array is a wrong answer.
 func (c client) takeNotice() error {
 	const want = "*2\r\n+RENOTIFY\r\n$7\r\nbilling\r\n"
 	if next, _ := c.replies.Peek(1); string(next) != "*" {
