@@ -240,6 +240,26 @@ func spreadOrOverrule(ctx context.Context, before *fleet.Config, overrule bool) 
 	return nil
 }
 
+// spreadToUntold is for the end of a command that may have waited, or been repeated, since its change missed some witnesses' hosts.
+// Those may have fetched it meanwhile, and only an offer shows that.
+func spreadToUntold(ctx context.Context, dir string) error {
+	if untold, err := fleet.Folder(dir).Untold(); err != nil || len(untold) == 0 {
+		return err
+	}
+	f, err := fleet.Load(dir)
+	if err == nil {
+		err = spread(ctx, f)
+	}
+	if err != nil {
+		return err
+	}
+	untold, err := f.Untold()
+	if len(untold) > 0 {
+		fmt.Printf("Until `%s` has reached %s, `site lose` may refuse to give up the second zone.\n", admin.NewClient(f).Command("apply", ""), admin.FirstFew(untold))
+	}
+	return err
+}
+
 // renewJoins writes the folder's join files again, so that a fleet which has yet to start begins with its latest files.
 func renewJoins(f *fleet.Config) {
 	hosts := slices.DeleteFunc(namesOf(f.Members()), func(host string) bool {

@@ -162,7 +162,14 @@ func (c *siteLoseCmd) Run(ctx context.Context, parent *siteCmd) error {
 type siteReturnCmd struct{ siteFlags }
 
 func (c *siteReturnCmd) Run(ctx context.Context, parent *siteCmd) error {
-	return c.run(ctx, parent, "return", (*sites.Operator).Return, func(*sites.Layout) string {
+	bringBack := func(o *sites.Operator, ctx context.Context, site string) (*sites.Layout, error) {
+		l, err := o.Return(ctx, site)
+		if err != nil {
+			return nil, err
+		}
+		return l, spreadToUntold(ctx, parent.Dir)
+	}
+	return c.run(ctx, parent, "return", bringBack, func(*sites.Layout) string {
 		return c.Site + " is in service, and will lead its share again shortly."
 	})
 }

@@ -94,7 +94,7 @@ A witness's leader said that there was no first zone to count on the word of its
 
 **Not chosen.** Marking such voters in every fleet needs no word from anyone, but would add entries to every witness's log.
 
-**Cost.** One field in a witness's answer to a survey, in two zones only, which release 7 ignores. If all of a group's hosts in the first zone are marked lost, and one of a witness's two there is down, the group now needs `recover` to restart.
+**Cost.** One field in a witness's answer to a survey, in two zones only, which release 7 ignores. If all of a group's hosts in the first zone are marked lost, and one of a witness's two there is down, the group now needs `recover` to restart. [A later fix](a-group-that-had-left-the-first-zone-never-restarted.md) spares one that has no seat there.
 
 **Tests.** `internal/lab/sim/oldplaces_test.go` has a scenario for each row, and each has a mutant.
 
@@ -111,6 +111,8 @@ A witness's leader said that there was no first zone to count on the word of its
 Recording in the log that far voters are needed would close the rest. That is a new kind of entry, and was not tried.
 
 **Cost.** A pointer is compared in each turn.
+
+**A race,** which a tester (a model) found by reading. The folder's bundle was read twice, to forget the later file and to forget its bundle. A change in between left the file heeded for good, so a leader could wait for a zone that had been given up. `reviewLater` now reads it once. No test forces that race.
 
 **What is left.** Three such voters still agree until one of them has heard of a later bundle, and a restart forgets it (`TestOpenBugThreeHostsWithOldFilesWaiveTheFarVoters`). A waiver that has been granted ends only once the leader has heard.
 

@@ -12,11 +12,21 @@ func (cr *Credentials) heedConfigOf(b *bundle.Bundle) {
 	}
 }
 
-// forgetStaleLater keeps a bundle that the folder has just taken, since the layout may not have been read again yet.
-func (cr *Credentials) forgetStaleLater() {
-	if later := cr.users.later; later != nil {
-		if own := cr.Bundle(); own != nil && !later.Compare(own).IsCurrent() {
-			cr.users.laterConfig.Store(nil)
-		}
+// reviewLater forgets the later bundle once the folder's is newer, and reports whether it has. It keeps one that the folder
+// has just taken, since the layout may not have been read again yet. It reads the folder's only once, as that may change.
+func (cr *Credentials) reviewLater() (overtaken bool) {
+	f := &cr.users
+	if f.later == nil {
+		return false
 	}
+	own := cr.Bundle()
+	if own == nil || f.later.Compare(own).IsCurrent() {
+		return false
+	}
+	f.laterConfig.Store(nil)
+	if own.Compare(f.later) != bundle.Newer { // they have split
+		return false
+	}
+	f.later = nil
+	return true
 }

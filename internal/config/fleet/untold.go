@@ -22,6 +22,7 @@ func (c *Config) RecordMissed(before *Config, missed []string) error {
 	if err != nil {
 		return err
 	}
+	missed = slices.Concat(missed, c.revokedWitnessHosts())
 	untold := append(c.newlyHeldBack(before), old...)
 	untold = slices.DeleteFunc(untold, func(host string) bool { return !slices.Contains(missed, host) })
 	untold = slices.Compact(slices.Sorted(slices.Values(untold)))
@@ -44,4 +45,12 @@ func (c *Config) newlyHeldBack(before *Config) (hosts []string) {
 		}
 	}
 	return hosts
+}
+
+// revokedWitnessHosts are offered no files, and hosts that have missed the revocation still count their voters.
+func (c *Config) revokedWitnessHosts() []string {
+	addrs := slices.Concat(c.WitnessVoters...)
+	return slices.DeleteFunc(c.RevokedHosts(), func(host string) bool {
+		return !slices.ContainsFunc(addrs, func(addr string) bool { return HostOf(addr) == host })
+	})
 }

@@ -24,3 +24,12 @@ func TestAFolderRemembersWhichWitnessesMissedTheFirstZone(t *testing.T) {
 		offer(c, nil)
 	}
 }
+
+func TestARevokedHostOfAWitnessStaysUntold(t *testing.T) {
+	c := onHosts(t)
+	ok(t, writeFiles(c.Dir, file{untoldFile, []byte("h1\nh2\nh3\n"), public}), c.RevokeHost(t.Context(), "h3"))
+	ok(t, c.RecordMissed(c, []string{"h2"}))
+	if got := must(c.Untold()); !slices.Equal(got, []string{"h2", "h3"}) {
+		t.Errorf("[stale-read] the untold hosts are %v", got)
+	}
+}

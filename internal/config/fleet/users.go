@@ -126,23 +126,13 @@ func (cr *Credentials) HeedUsersOf(b *bundle.Bundle) bool {
 	return true
 }
 
-// hasOvertaken reports whether the folder's bundle is newer than another.
-func (cr *Credentials) hasOvertaken(other *bundle.Bundle) bool {
-	own := cr.Bundle()
-	return own != nil && own.Compare(other) == bundle.Newer
-}
-
 // Users is like [Config.Users], with the built-in users added. The pointer changes only
 // if a file has. A file that is damaged, or a users.json that is missing, changes nothing.
 func (cr *Credentials) Users() *users.Table {
 	f := &cr.users
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	cr.forgetStaleLater()
-	before, overtaken := f.list.version, f.later != nil && cr.hasOvertaken(f.later)
-	if overtaken {
-		f.later = nil
-	}
+	before, overtaken := f.list.version, cr.reviewLater()
 	list, inUse := f.list.get(), f.own
 	switch err := f.passwords.refresh(); {
 	case err == nil:

@@ -32,6 +32,8 @@ type TakeOver struct {
 	// Doubted are the groups that will then count as having lost writes, since their voters do not attest their logs.
 	// Short are those that have too few voters left to have every write.
 	Doubted, Short []int
+	// Refusal says why it cannot restart some witness. It then only starts the stand-ins, without which no `recover` could.
+	Refusal error
 
 	lastEras []uint64 // by data group
 }
@@ -99,6 +101,8 @@ func (o *Operator) planTakeOver(ctx context.Context, l *Layout) *TakeOver {
 	for _, g := range l.Groups {
 		if !witness.Is(g.Number) {
 			t.sawEra(g.Number, g.Era)
+		} else if t.Forgets && t.Refusal == nil && g.Condition < Electing && l.needsSecondZone(g) {
+			t.Refusal = l.checkHeldBack(g)
 		}
 		switch {
 		case !t.Forgets || witness.Is(g.Number) || l.hasSeatedQuorum(g):
@@ -121,7 +125,7 @@ func (o *Operator) planTakeOver(ctx context.Context, l *Layout) *TakeOver {
 		}
 	}
 	slices.Sort(t.Short)
-	t.ID = fmt.Sprintf("%.6x", sha256.Sum256(fmt.Appendln(nil, o.client.Config.Name, l.occasion(), t.Lost, t.Doubted, t.Short)))
+	t.ID = fmt.Sprintf("%.6x", sha256.Sum256(fmt.Appendln(nil, o.client.Config.Name, l.occasion(), t.Lost, t.Doubted, t.Short, t.Refusal != nil)))
 	return t
 }
 

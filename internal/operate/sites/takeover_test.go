@@ -3,6 +3,7 @@ package sites
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
@@ -110,5 +111,27 @@ func TestOnlyAConfirmedLossOfTheSecondZoneDeletesRecords(t *testing.T) {
 		}
 		part.MustBeDead = rescue.Dead{w.voter(slices.IndexFunc(w.Slots, func(s Slot) bool { return !l.isStricken(s) })).String()}
 		wantError(t, terms.checkWitness(l, part), "cannot restart with its records")
+	}
+}
+
+func TestAPlanSaysThatItsTakeOverWillBeRefused(t *testing.T) {
+	l := inTwoZones(t).darken("west", false).with("west", fleet.Lost)
+	l.Groups = slices.DeleteFunc(l.Groups, func(g *Group) bool { return !witness.Is(g.Number) }) // so there is nothing to survey
+	o := &Operator{client: admin.NewClient(l.config)}
+	plan := func() (id, text string) {
+		var out strings.Builder
+		p := o.planTakeOver(t.Context(), l)
+		p.Print(admin.Printer{Writer: &out})
+		return p.ID, out.String()
+	}
+	l.each(func(g *Group, _ int, _ *Slot) { g.Condition = Stopped })
+	first, text := plan()
+	if !strings.Contains(text, "Could be lost: nothing") {
+		t.Errorf("with every host told, the plan is:\n%s", text)
+	}
+	l.each(func(_ *Group, _ int, s *Slot) { l.untold = append(l.untold, s.Home.Name) })
+	second, text := plan()
+	if second == first || strings.Contains(text, "Could be lost") || !strings.Contains(text, "may never have got the files") {
+		t.Errorf("after plan %s, plan %s is:\n%s", first, second, text)
 	}
 }

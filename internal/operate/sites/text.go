@@ -67,6 +67,11 @@ func PrintCosts(p admin.Printer, costs []Cost) {
 
 // Print writes what a take-over would do, what it could lose, and what it takes on the operator's word.
 func (t *TakeOver) Print(p admin.Printer) {
+	if t.Refusal != nil {
+		p.Printf("%s %v.\n", p.Alarm("No take-over:"), t.Refusal)
+		p.Printf("If %s will not come back, confirm this plan first. It marks %[1]s lost, starts the stand-ins that `muster recover --all` needs, and then fails for that reason.\n\n", t.Lost)
+		return
+	}
 	p.Printf("The plan for going on in %s, without %s:\n", t.Left, t.Lost)
 	p.Printf("  start stand-ins in %s\n", t.Left)
 	if t.Forgets {
