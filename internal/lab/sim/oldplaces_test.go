@@ -79,16 +79,21 @@ func TestAWitnessCoordinatorWithAnOldFileVouchesForNoEmptyDisk(t *testing.T) {
 	})
 }
 
-func TestACoordinatorWithAnOldFileNeedsTwoWitnessVotersInTheFirstZone(t *testing.T) {
+// besideOneRestoredDiskOfEach has the data disk coordinate, with the file that it is given.
+func besideOneRestoredDiskOfEach(t *testing.T, giveFile func(*Process)) {
 	besideAZoneThatWasGivenUp(t, func(z *twoZones) *Process {
 		var restored []*Process
 		for _, i := range onHosts(1, 1) {
 			restored = append(restored, z.east[i].RestartOn(z.old[i]))
 		}
 		onlyCoordinator(z.World, restored[0].Slot)
-		giveOldPlaces(restored[0])
+		giveFile(restored[0])
 		return restored[0]
 	})
+}
+
+func TestACoordinatorWithAnOldFileNeedsTwoWitnessVotersInTheFirstZone(t *testing.T) {
+	besideOneRestoredDiskOfEach(t, giveOldPlaces)
 }
 
 // markDataHostsLost gives a process the file in which each of its group's hosts in the first zone is marked lost.
@@ -99,15 +104,7 @@ func markDataHostsLost(p *Process, inSecondZone func(roster.Process) bool) {
 
 // That file is from between a `site lose` and its `site return`.
 func TestAFileThatMarksTheFirstZonesHostsLostExcusesNoSeatThere(t *testing.T) {
-	besideAZoneThatWasGivenUp(t, func(z *twoZones) *Process {
-		var restored []*Process
-		for _, i := range onHosts(1, 1) {
-			restored = append(restored, z.east[i].RestartOn(z.old[i]))
-		}
-		onlyCoordinator(z.World, restored[0].Slot)
-		markDataHostsLost(restored[0], isWestern)
-		return restored[0]
-	})
+	besideOneRestoredDiskOfEach(t, func(p *Process) { markDataHostsLost(p, isWestern) })
 }
 
 // restartBesideOneWitnessVoter leaves each witness one voter in the first zone, and restarts some of the group's voters with that file.
