@@ -16,6 +16,6 @@ Swapping the roles in one Redis cluster, in place of starting a new one, did not
 
 - `TestALeaderWhoseNameLeadsElsewhereStillSweepsAliases` failed 2 runs of 11, with a stall every 1.7 s. It takes an election in each of three tries in a row.
 - The recoveries of a witness in `test/witnesses` confirm once. None failed.
-- `TestStatusEndsTheLatchOfThreeVotersAtNewAddresses` failed 1 run of 8. A voter was silent for the whole survey of the confirmation, so `recover` said that its slot had no process. No election shows that, so nothing excuses it.
+- `TestStatusEndsTheLatchOfThreeVotersAtNewAddresses` failed 1 run of 7. A voter was silent for the whole survey of the confirmation, so `recover` said that its slot had no process. No election shows that, so nothing excuses it.
 - `TestEveryCommandOnOneHost` ran out of time both times that half its processes were frozen every few seconds. Its copy waits a minute for the frozen leader, and each new leader begins that minute again. Its limit allows for about four elections.
   By reading, it also fails if no voter leads during the few milliseconds in which it looks for the leader.
