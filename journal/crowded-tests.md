@@ -114,4 +114,6 @@ Four of the five were run with about half as many fleets beside them, and the sa
 CI's host stood still for about a second, and a leader stepped down. To imitate that, the whole process tree of a test was frozen by a cgroup, or its file system was frozen, for 0.7 to 1.5 s every few seconds.
 Both deposed leaders. About a dozen fleets shared six cores meanwhile.
 
-Two tests of stock clients failed, each because a move outlasted the second for which a reply is held. [They were changed](changed-tests/a-measured-stall-is-not-a-voters-fault.md). No test saw a wrong answer.
+A second pass over `test`, and over two thirds of `cmd/muster`, froze a random half of the processes instead.
+
+Five tests failed, and [were changed](changed-tests/a-measured-stall-is-not-a-voters-fault.md). No test saw a wrong answer. Most tests ran only once in each pass, so one that is exposed for a fraction of a second may have been missed.

@@ -231,7 +231,11 @@ type rawConn struct {
 	net.Conn
 	replies *bufio.Reader
 	refused bool // it has had a rig.Refusal
+	// mayClose makes the end of the connection a reply, closedReply.
+	mayClose bool
 }
+
+const closedReply = "-CLOSED"
 
 func dialRaw(t *testing.T, addr string) *rawConn {
 	conn := dial(t, addr)
@@ -249,7 +253,7 @@ func (c *rawConn) do(commands ...[]string) []string {
 func (c *rawConn) exchange(text string, count int) (replies []string) {
 	must(c.t, c.SetDeadline(time.Now().Add(time.Minute)))
 	_, err := io.WriteString(c, text)
-	if !c.refused {
+	if !c.refused && !c.mayClose {
 		must(c.t, err)
 	}
 	for range count {
@@ -262,6 +266,8 @@ func (c *rawConn) read() string {
 	line, err := c.replies.ReadString('\n')
 	if err != nil && c.refused { // a voter that leads again closes the connections that it has refused
 		return "-MOVED"
+	} else if c.mayClose && wasClosed(err) {
+		return closedReply
 	}
 	must(c.t, err)
 	line = strings.TrimSuffix(line, "\r\n")

@@ -94,7 +94,14 @@ func TestFormIsSafeToRepeatEvenWithoutItsRecord(t *testing.T) {
 	f.WipeDisks(voters[:4]...)
 	rig.RestartAll(voters)
 	awaitStatus(f, "latched")
-	mustFail(t, f, "muster recover", "form", "--timeout", "3s")
+	f.Await("form has heard the witness", func() error { // which a stall can keep from answering in so short a time
+		out, err := f.Run("form", "--timeout", "3s")
+		advice := rig.Says(out, "muster recover")
+		if err == nil || advice != nil && !strings.Contains(out, "until its witnesses answer") {
+			t.Fatalf("form ends with %v, and says:\n%s", err, out)
+		}
+		return advice
+	})
 	follow(t, f, f.MustRun("recover", "--group", "0"))
 	readCanaries(t, f)
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -174,8 +176,28 @@ func TestAPartingThatIsHeldUpStopsNoGroup(t *testing.T) {
 	})
 }
 
+// awaitServingLeader is for the preferred voter. After a stall that may be passed over for minutes, so another that goes on leading is restarted.
 func (f *older) awaitServingLeader(addr string, l login) {
-	f.Await("it leads and serves", func() error { return rig.Says(f.getIn("READWRITE", addr, l), "old0<nil>") })
+	const usualReturn = 20 * time.Second
+	since := time.Now()
+	f.Await("it leads and serves", func() error {
+		reply := f.getIn("READWRITE", addr, l)
+		if words := strings.Fields(reply); len(words) == 3 && words[0] == "MOVED" && words[2] != addr && time.Since(since) > usualReturn {
+			f.restartVoterAt(words[2])
+			since = time.Now()
+		}
+		return rig.Says(reply, "old0<nil>")
+	})
+}
+
+// restartVoterAt ends a voter, if it tells its pid. Its `muster up` starts another.
+func (f *older) restartVoterAt(addr string) {
+	var status struct{ PID int }
+	body, err := f.Get(addr, "/v1/status")
+	if err == nil && json.Unmarshal(body, &status) == nil && status.PID > 0 {
+		f.t.Logf("restarting the voter at %s", addr)
+		must(f.t, syscall.Kill(status.PID, syscall.SIGTERM))
+	}
 }
 
 // refusesToServe returns an error until a voter has admitted a login, and refused its read.
