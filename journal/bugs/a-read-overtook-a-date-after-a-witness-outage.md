@@ -14,7 +14,7 @@ So when it served again, the next date was not yet allowed, and the first reads 
 **Test.** `sim.TestNoReadOvertakesADateThatPassedWhileTheLeaderLackedReceipts` catches the mutant without the fix.
 
 ## What is left
-A tester (a model) of this fix paused the witnesses for 2.3 s, which is too short for refusals. A `GET` that was sent 1.8 s after a session's date returned it. Release 7 does the same.
+A tester (a model) of this fix paused the witnesses for 2.3 s, which is too short for refusals. A `GET` that was sent 1.8 s after a session's date returned it, and a `PERSIST` kept it for good. Release 7 does the same.
 An earlier date was waiting for its receipt, a leader logs one date at a time, and reads still begin rounds meanwhile.
 No fix was built. To hold rounds while one date is pending and another is due would put a receipt's wait before every command of a group with many timers. To log several dates at once needs a bound, and a measurement.
 `sim.TestOpenBugAReadOvertakesADateBehindOneThatAwaitsItsReceipt` shows it.

@@ -9,4 +9,6 @@
 
 **Cost.** While the date is in doubt, `GT` and `LT` are refused even for a key that has no date. Only the store knows that, and the refusal comes before it. On a porter each such command takes the voter's lock, as `PXAT` does.
 
+The first find's script expected `GT` to succeed. A copy accepts its refusal, if the key then ends at its date. That passes, as does its control, and fails without the fix. A second reader (a model) tightened it.
+
 **Test.** `frontend.TestNothingIsComparedWithADateThatIsInDoubt` and `frontend.TestATransactionComparesExpiriesByTheDateOfItsExec`.

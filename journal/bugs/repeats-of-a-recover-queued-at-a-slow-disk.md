@@ -14,3 +14,6 @@ A salvage's readings cannot queue up, since a server sends one export at a time.
 **Cost.** None.
 
 **Test.** `TestRepeatsOfARecoverDoNotQueueUpAtASlowDisk`, which has a mutant.
+
+## What is left
+A tester (a model) began six confirmations of one plan of two stages, 0.1 s apart, on quick disks. In both of two runs all six failed with "the evidence is not what was confirmed", as they did before this fix. One more command mended it with no loss. No fix was built.

@@ -8,3 +8,5 @@ The product is right: this is the same as sending the refusal at once, over a sl
 A refusal that names that entry or a later one, any that leaves in a later turn, and every other kind of answer are judged as before.
 
 **Test.** `TestARefusalFromBeforeTheFirstRecordNeedsNoReceipt` forces that turn, and fails with the old referee. The mutant "a claimant's refusal needs no receipt" is still caught.
+
+A second reader (a model) found it looser by just that case: a claim's refusal, in the turn that applies the first record, at a lower index.
