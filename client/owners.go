@@ -45,16 +45,17 @@ const (
 // ErrUnknown if only part of the work was done.
 func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (handedOver int, err error) {
 	handedOver, err = c.Raw().FenceOwner(ctx, owner, how, func() {})
-	if errors.Is(err, errCountLost) {
+	if errors.Is(err, ErrCountLost) {
 		err = nil
 	}
 	return handedOver, err
 }
 
-var errCountLost = fmt.Errorf("%w: the fence is complete, but the count of one step was lost with its reply, as hash slots moved", ErrUnknown)
+// ErrCountLost is the ErrUnknown of a fence whose work is all done. Only [Raw.FenceOwner] returns it.
+var ErrCountLost = fmt.Errorf("%w: the fence is complete, but the count of one step was lost with its reply, as hash slots moved", ErrUnknown)
 
 // FenceOwner is the client's. It calls shutOut, once or more, when every group has fenced the owner and only handovers are left.
-// If it returns nil, the count is exact. So it returns ErrUnknown also if all the work is done, and only the count is in doubt.
+// If it returns nil, the count is exact. So it returns ErrCountLost if all the work is done, and only the count is in doubt.
 func (r Raw) FenceOwner(ctx context.Context, owner string, how Fencing, shutOut func()) (handedOver int, err error) {
 	c := r.client
 	var fenced sync.Map
@@ -97,7 +98,7 @@ func (r Raw) FenceOwner(ctx context.Context, owner string, how Fencing, shutOut 
 		}
 	})
 	if err == nil && uncounted.Load() {
-		err = errCountLost
+		err = ErrCountLost
 	} else if !errors.Is(err, ErrFenced) {
 		err = w.outcome(err)
 	}

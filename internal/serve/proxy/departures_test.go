@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/muster/client"
 )
 
 func TestOnlyTheWritesOfAProgramThatHasHungUpHoldUpOthers(t *testing.T) {
@@ -223,6 +225,24 @@ func TestALostReplyStopsLaterWritesOnlyIfTheirProgramIsThere(t *testing.T) {
 				p.hangUp()
 			}
 			s.answer("once LPOP q", "-APPLIED~before")
+			if hangsUp {
+				s.answer("once SET x 1", "+OK")
+			}
+			s.expectCalls()
+			p.expect("closed")
+		})
+	}
+}
+
+func TestAFencesLostCountStopsLaterWritesOnlyIfTheirProgramIsThere(t *testing.T) {
+	for _, hangsUp := range []bool{false, true} {
+		playAlone(t, func(s *stage) {
+			p := s.connect()
+			p.send("OWNER.FENCE - old HEIR new", "SET x 1")
+			if hangsUp {
+				p.hangUp()
+			}
+			s.fail("OWNER.FENCE", client.ErrCountLost)
 			if hangsUp {
 				s.answer("once SET x 1", "+OK")
 			}

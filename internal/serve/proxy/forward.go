@@ -169,7 +169,7 @@ func (c *conn) conclude(reply []byte, err error) []byte {
 			}
 		}
 		return reply
-	case err == errReplyLost && c.hasDeparted() && !c.stopped.Load():
+	case (err == errReplyLost || errors.Is(err, client.ErrCountLost)) && c.hasDeparted() && !c.stopped.Load():
 		return nil // the write is known to be applied, and its program has hung up, so the later writes go on
 	case errors.Is(err, client.ErrUnknown), errors.Is(err, errReplyLost), errors.Is(err, errHalfDone):
 		s.closing(c.socket, unknownOutcome, err)

@@ -60,7 +60,7 @@ func (c *conn) joinSequence(r *request) {
 // leaveSequence makes a connection unordered once its jobs have ended. Those count on the sequence to keep
 // later commands out: a split read, for one, lets go of each hash slot and then reads it again.
 func (c *conn) leaveSequence() {
-	if !c.sequence.unordered && !c.jobs.isEmpty() {
+	if !c.sequence.unordered && (!c.jobs.isEmpty() || c.jobs.lastInSequence() != nil) {
 		c.holdUpReader(func() { c.jobs.awaitAll(c.whole) })
 	}
 	c.sequence.unordered = true

@@ -105,3 +105,16 @@ func TestASplitReadSeesNoLaterWriteOfAConnectionThatBecomesUnordered(t *testing.
 		p.expect("*2 $1 1 $1 1", "+OK")
 	})
 }
+
+func TestAConnectionThatBecomesUnorderedWaitsForASplitReadsLaterPass(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p := s.connect()
+		p.send("MGET a b")
+		s.pass("a1 b1")
+		p.send("CLIENT UNORDERED", "SET a 2")
+		s.expectCalls("SESSION.GET a", "SESSION.GET b")
+		s.pass("a1 b1")
+		s.expectCalls("once SET a 2")
+		p.expect("*2 $1 1 $1 1", "+OK")
+	})
+}
