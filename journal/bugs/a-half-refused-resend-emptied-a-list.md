@@ -18,7 +18,9 @@
 
 **Cost.** The proxy hashes every write, and keeps up to about 32 KiB more for a connection with a long pipeline. An honest twin of such a `DEL` or `SET` can get `ERR RESENT`, as an `INCR`'s can.
 
-**What remains** is [a known issue](../../docs/known-issues.md#the-proxy-can-refuse-only-a-part-of-a-resend). The `DEL` is still repeated if a twin has taken its refusal, if it was forgotten, or if the proxy refuses every write that counts twice for lack of memory.
+**What remains** is [a known issue](../../docs/known-issues.md#the-proxy-can-refuse-only-a-part-of-a-resend). The `DEL` is still repeated if a twin has taken its refusal, if it was forgotten, if the rest of the resend comes 100 ms after it, or if the proxy refuses every write that counts twice for lack of memory.
 To close those, the proxy would have to refuse such a `DEL` for the whole five seconds, or every write, and would drop more honest writes unseen.
+
+A new pipeline that shares some of its `RPUSH`es with the one that was given up is still mixed with it: see [the bug that this fix caused](a-refused-deletion-mixed-two-lists.md).
 
 **Tests.** `proxy.TestAResendDoesNotUndoTheWritesThatItIsRefused`, and the others in its file.

@@ -19,6 +19,16 @@ func (d Databases) numbered(word []byte) (number int, exists bool) {
 	return number, err == nil && exists
 }
 
+// after returns the database that a connection will have once a command has been handled.
+func (d Databases) after(selected int, cmd *command, words [][]byte, inTransaction bool) int {
+	if cmd.Name == "SELECT" && cmd.Takes(len(words)) && !inTransaction {
+		if number, exists := d.numbered(words[1]); exists {
+			return number
+		}
+	}
+	return selected
+}
+
 // ParseDatabases takes entries of the form N=PREFIX.
 func ParseDatabases(entries []string) (Databases, error) {
 	databases := Databases{}

@@ -113,6 +113,71 @@ func TestTheDeletionsOfALongPipelineAreRefusedToo(t *testing.T) {
 	})
 }
 
+func TestAWriteIsNotRefusedForAnotherThatItsPipelineLacks(t *testing.T) {
+	long := slices.Repeat([]string{"SET k v"}, 2*recentWrites)
+	for name, c := range map[string]struct {
+		first, second []string
+	}{
+		"another list":       {[]string{"DEL l", "RPUSH l a"}, []string{"DEL l", "RPUSH l b"}},
+		"in a long pipeline": {[]string{"DEL l", "RPUSH l a"}, slices.Concat([]string{"DEL l", "RPUSH l b"}, long)},
+		"alone":              {[]string{"DEL l", "DEL x y", "INCR n"}, []string{"DEL l"}},
+		"another hash slot":  {[]string{"DEL l", "RPUSH l a", "INCR n"}, []string{"DEL l", "INCR n"}},
+		"another database":   {[]string{"DEL l", "RPUSH l a"}, []string{"DEL l", "SELECT 1", "RPUSH l a"}},
+		"a transaction":      {[]string{"DEL l", "RPUSH l a"}, []string{"DEL l", "MULTI", "RPUSH l a", "EXEC"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, Config{Databases: Databases{0: "a:", 1: "b:"}}, func(s *stage) {
+				end := s.outage()
+				s.giveUpOn(c.first...)
+				s.connect().send(c.second...)
+				if got := countOf(end(), "once DEL a:l"); got != 2 {
+					s.Errorf("%d of two deletions were applied", got)
+				}
+			})
+		})
+	}
+}
+
+func TestADeletionIsRefusedThoughTheRestOfItsResendIsLateOrFar(t *testing.T) {
+	for _, between := range []int{0, 2 * recentWrites} {
+		play(t, Config{}, func(s *stage) {
+			rest := append(slices.Repeat([]string{"PING"}, between), "RPUSH l a")
+			end, p := s.outage(), s.connect()
+			s.giveUpOn(slices.Concat([]string{"INCR n", "DEL l"}, rest)...)
+			p.send("INCR n")
+			time.Sleep(shortestPatience / 2)
+			p.send("DEL l")
+			time.Sleep(shortestPatience / 2)
+			p.send(rest...)
+			if got := countOf(end(), "once DEL l"); got != 1 {
+				s.Errorf("the deletion was applied %d times", got)
+			}
+		})
+	}
+}
+
+// The second pipeline is new, but begins as the first did.
+func TestOpenBugANewPipelineCanBeRefusedInPart(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		end := s.outage()
+		s.giveUpOn("DEL l", "RPUSH l a", "RPUSH l b")
+		s.connect().send("DEL l", "RPUSH l a", "RPUSH l c")
+		calls := end()
+		openbug.Shows(s, countOf(calls, "once DEL l") == 1 && countOf(calls, "once RPUSH l c") == 1, "two lists are mixed by %q", calls)
+	})
+}
+
+// The fleet only recalls the second SESSION.PUT, so the second DEL is the last to be applied.
+func TestOpenBugAResentDeletionUndoesAWriteThatHasAnID(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		end, pipeline := s.outage(), []string{"DEL k", "SESSION.PUT k new ID x"}
+		s.giveUpOn(pipeline...)
+		s.connect().send(pipeline...)
+		calls := end()
+		openbug.Shows(s, countOf(calls, "once DEL k") == 2, "the key is left deleted by %q", calls)
+	})
+}
+
 // Another program's write takes the refusal that was meant for the resent DEL.
 func TestOpenBugAResendCanBeRefusedInPart(t *testing.T) {
 	play(t, Config{}, func(s *stage) {

@@ -13,7 +13,7 @@ import (
 // the connection. Nothing tells that from a second, honest write, so it can be neither dropped nor given the first one's reply.
 // But it can be refused, which is true of both. So for each write that a program has given up on, and that would count twice,
 // the next that is just like it gets an error. If the proxy cannot remember them all, every such write does.
-// The writes that would undo a refused one are remembered too: see fingerprints.go.
+// The writes that would undo a refused one are remembered too: see fingerprints.go and lookahead.go.
 // See journal/bugs/a-librarys-resend-counted-twice.md.
 
 const (
@@ -219,20 +219,12 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 		return false
 	}
 	if !c.hasStayed {
-		c.holdUpReader(func() {
-			select {
-			case <-c.departure.begun.Done():
-			case <-time.After(shortestPatience):
-			}
-		})
-		c.hasStayed = true
+		c.stay()
 	}
-	gone := c.hasDeparted()
-	if made := c.departure.survey.made; gone && !isClosed(made) {
-		c.holdUpReader(func() { <-made }) // by when the end of its input has been read
-	}
-	waitsForReply := !gone || c.hasWaited()
-	refused = waitsForReply && s.givenUp.take(print, c.onset())
+	waitsForReply := c.waitsForReply()
+	harmless := waitsForReply && !print.countsTwice() && !c.mayUndoARefusal(print)
+	taken := waitsForReply && s.givenUp.take(print, c.onset()) // even if it is harmless, or each of its twins would have to stay
+	refused = taken && !harmless
 	if refused {
 		c.jobs.noteRefused(c.inPipeline(print))
 		s.metrics.resent.Inc()
@@ -240,4 +232,23 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 		c.reply(mayBeResent)
 	}
 	return refused
+}
+
+// stay gives the program time to send the rest of its pipeline, or to hang up.
+func (c *conn) stay() {
+	c.holdUpReader(func() {
+		select {
+		case <-c.departure.begun.Done():
+		case <-time.After(shortestPatience):
+		}
+	})
+	c.hasStayed, c.stayedAfter = true, c.in.arrived
+}
+
+func (c *conn) waitsForReply() bool {
+	gone := c.hasDeparted()
+	if made := c.departure.survey.made; gone && !isClosed(made) {
+		c.holdUpReader(func() { <-made }) // by when the end of its input has been read
+	}
+	return !gone || c.hasWaited()
 }

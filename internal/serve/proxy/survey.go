@@ -71,11 +71,7 @@ func (c *conn) surveyInput() (prints []fingerprint) {
 	s.unstarted.add(s.transaction)
 	databases, selected, printer := c.server.cfg.Databases, s.database, s.printer
 	for cmd, words := range c.server.commandsIn(s.framer, append([]piece{{bytes: c.input.buf[s.from:]}}, ahead...)) {
-		if cmd.Name == "SELECT" && cmd.Takes(len(words)) && !printer.inTransaction {
-			if number, exists := databases.numbered(words[1]); exists {
-				selected = number
-			}
-		}
+		selected = databases.after(selected, cmd, words, printer.inTransaction)
 		writes := cmd.alwaysWrites()
 		if !cmd.Takes(len(words)) || !writes && cmd.rules&neverQueued == 0 && !printer.inTransaction {
 			continue
