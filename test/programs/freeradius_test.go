@@ -46,11 +46,12 @@ func addressOf(subscriber int) string {
 }
 
 // account sends one request for each subscriber, and never sends one twice.
+// Without a source address, radclient would take its port on every address, and rtpengine may need that one to restore a call.
 func (r *freeRADIUS) account(b batch, status string, timeout time.Duration) error {
 	var requests strings.Builder
 	for n := b.first; n < b.first+b.count; n++ {
 		fmt.Fprintf(&requests,
-			"User-Name = %q\nAcct-Status-Type = %s\nAcct-Session-Id = \"s%d\"\nFramed-IP-Address = %s\n\n",
+			"User-Name = %q\nAcct-Status-Type = %s\nAcct-Session-Id = \"s%d\"\nFramed-IP-Address = %s\nPacket-Src-IP-Address = 127.0.0.1\n\n",
 			imsi(n), status, n, addressOf(n))
 	}
 	if err := os.WriteFile(filepath.Join(r.Dir, "requests"), []byte(requests.String()), 0o600); err != nil {
