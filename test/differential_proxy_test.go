@@ -75,5 +75,6 @@ func compareThroughProxy(t *testing.T, f *rig.Fleet, redisAddr, protocol string,
 		queued := slices.DeleteFunc(g.commands(5), func(c []string) bool { return notQueued.MatchString(c[0]) })
 		p.agree(slices.Concat(commandsOf("MULTI"), queued, commandsOf("EXEC"))...)
 	}
+	dial(t, addr) // no stall excuses a proxy that has crashed
 	return difference
 }

@@ -14,7 +14,7 @@ import (
 var unsure = regexp.MustCompile(`That era is still answering|still giving receipts to an earlier leader`)
 
 // confirmBetweenElections runs a step that makes a plan and confirms it, and insists that it succeeds. An election changes the
-// evidence, so the step is run again if a witness is unsure, or if the plan has lapsed and a term has changed meanwhile.
+// evidence, so the step is run again if a witness is unsure, or if the plan has lapsed and a term has risen meanwhile.
 func (f *witnessed) confirmBetweenElections(step func() error) {
 	f.t.Helper()
 	f.Await("a plan is confirmed before the next election", func() error {
@@ -23,21 +23,38 @@ func (f *witnessed) confirmBetweenElections(step func() error) {
 		if err == nil || unsure.MatchString(err.Error()) {
 			return err
 		}
-		if !rig.Lapsed.MatchString(err.Error()) || f.terms() == before {
+		if !rig.Lapsed.MatchString(err.Error()) || !f.hasElectedSince(before) {
 			f.t.Fatal(err)
 		}
 		return err
 	})
 }
 
-// terms adds up those of all the processes that can answer.
-func (f *witnessed) terms() (sum uint64) {
+// A tenure is a process's time in one era. A recover begins a new one, and so cannot excuse its own failure.
+type tenure struct {
+	process *rig.Process
+	era     uint64
+}
+
+// terms returns those of all the processes that can answer.
+func (f *witnessed) terms() map[tenure]uint64 {
+	terms := map[tenure]uint64{}
 	for _, p := range running(f.Processes()) {
 		if !p.Frozen() {
-			sum += f.status(p).Term
+			status := f.status(p)
+			terms[tenure{p, status.Era}] = status.Term
 		}
 	}
-	return sum
+	return terms
+}
+
+func (f *witnessed) hasElectedSince(before map[tenure]uint64) bool {
+	for key, term := range f.terms() {
+		if earlier, known := before[key]; known && term > earlier {
+			return true
+		}
+	}
+	return false
 }
 
 // mustRecover makes a plan with some flags, and confirms it.

@@ -356,14 +356,19 @@ func TestOneOrderRecoversALargeGroupThatIsSlowToLoad(t *testing.T) {
 				takesToLoad(w, p, load)
 			}
 			w.Run(2 * load)
+			read := 0
 			for _, p := range five {
 				if !rots {
 					p.input(func(time.Duration) {
-						p.voter.LoggedHolding(func(_ voter.Logged, err error) { w.Require("it reads its log", err == nil) })
+						p.voter.LoggedHolding(func(_ voter.Logged, err error) {
+							w.Require("it reads its log", err == nil)
+							read++
+						})
 					})
 				}
 			}
 			w.Run(load + second)
+			w.Require("each has answered", read == len(five) || rots)
 			w.Order(orders.Recover, five[0])
 			w.Require("only a damaged log is loaded again", w.Within(load, allSeated(five...)) || rots)
 			w.Require("all five serve", w.Within(load, allSeated(five...)))
