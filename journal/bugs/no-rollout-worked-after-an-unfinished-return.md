@@ -12,3 +12,6 @@ The relieved stand-in gets the new form too, and is not waited for. The lost sit
 **Cost.** A wave with a stand-in asks its groups for their status more often.
 
 **Test.** `TestARolloutReplacesThePodThatServesAfterAnUnfinishedReturn`.
+
+The tester's script starts a fixed node, so its return sometimes seats no home, and then it passes without meeting the fault. The copy that checked the fix starts the node of the first witness's voter in that zone.
+A second reader (a model) found it as strict: the rollout and the verdict are the same. Its further steps, which finish the return, do not count in its exit status.

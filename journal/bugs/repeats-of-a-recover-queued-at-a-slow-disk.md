@@ -17,3 +17,4 @@ A salvage's readings cannot queue up, since a server sends one export at a time.
 
 ## What is left
 A tester (a model) began six confirmations of one plan of two stages, 0.1 s apart, on quick disks. In both of two runs all six failed with "the evidence is not what was confirmed", as they did before this fix. One more command mended it with no loss. No fix was built.
+A second reader (a model) saw that `TestOneOrderRecoversALargeGroupThatIsSlowToLoad` would now pass if no reading was ever answered. It counts the answers.

@@ -15,3 +15,11 @@ CI's host once stood still for about a second. So the long tests with voters [we
 | `TestFormIsSafeToRepeatEvenWithoutItsRecord` | `form --timeout 3s` ended while the witness was stalled, and said so | It is run again only after that answer. Every run must fail, and one must advise `muster recover` |
 
 [Two earlier replacements](stock-clients-on-a-starved-machine.md) were taken back, because they passed when every parcel was delayed by 1.5 s. With that delay, this one fails for rueidis and `redis-cli`, on a machine whose load average was over 200.
+
+## Second reading
+
+A second reader (a model) found that none of these lets a wrong answer pass, and that the test of `form` is as strict.
+- The stock clients' tests are as strict on a machine that does not stall. On one that does, a slow move can pass behind the stall.
+- The comparison through the proxy would have excused a proxy that crashed near a stall. It must now still listen afterwards.
+- A new group forgets the memory that earlier attacks took, as it already did after an election. At a load average of 200 to 300, three of those tests never needed this new start.
+- `awaitServingLeader` is **looser**, as is said above, but not about those tests' subject. The simulator still checks that leadership returns unaided, in `TestALeaderDoesNotYieldToThePreferredVoterDuringASnapshot`.

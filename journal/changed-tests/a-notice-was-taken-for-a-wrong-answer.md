@@ -13,3 +13,5 @@ A second reader (a model) found a first version looser: another client's `TRYAGA
 |---|--:|--:|--:|
 | the old one, with its process paused for 0.6 to 1.5 s, up to three times | 15 | 4 | 4 |
 | the new one, paused in the same way | 150 | 24 | 0 |
+
+A second reader (a model), not the one above, found the mended version as strict, and saw it pass 40 runs of 40 on a crowded machine.

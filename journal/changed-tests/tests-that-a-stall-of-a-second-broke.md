@@ -19,3 +19,10 @@ Swapping the roles in one Redis cluster, in place of starting a new one, did not
 - `TestStatusEndsTheLatchOfThreeVotersAtNewAddresses` failed 1 run of 7. A voter was silent for the whole survey of the confirmation, so `recover` said that its slot had no process. No election shows that, so nothing excuses it.
 - `TestEveryCommandOnOneHost` ran out of time both times that half its processes were frozen every few seconds. Its copy waits a minute for the frozen leader, and each new leader begins that minute again. Its limit allows for about four elections.
   By reading, it also fails if no voter leads during the few milliseconds in which it looks for the leader.
+
+## Second reading
+
+A second reader (a model) found the PHP driver and the test of ioredis as strict. The latter's five tries are about ioredis on Redis, and about nothing of Muster's.
+
+`confirmBetweenElections` was **looser**: it compared a sum of terms, which a recover changes too. So a `recover --all` that founded one group, and then wrongly lapsed at the next, would have been repeated.
+It now needs some process's term to have risen within one era. It still waits out a doubt about receipts without asking for an election, since that doubt also follows every outage.
