@@ -94,7 +94,7 @@ A witness's leader said that there was no first zone to count on the word of its
 
 **Not chosen.** Marking such voters in every fleet needs no word from anyone, but would add entries to every witness's log.
 
-**Cost.** One field in a witness's answer to a survey, in two zones only, which release 7 ignores. If all of a group's hosts in the first zone are marked lost, and one of a witness's two there is down, the group now needs `recover` to restart. [A later fix](a-group-that-had-left-the-first-zone-never-restarted.md) spares one that has no seat there.
+**Cost.** One field in a witness's answer to a survey, in two zones only, which release 7 ignores. If all of a group's hosts in the first zone are marked lost, and one of a witness's two there is down, the group now needs `recover` to restart. [A fix of that](a-group-that-had-left-the-first-zone-never-restarted.md) was undone.
 
 **Tests.** `internal/lab/sim/oldplaces_test.go` has a scenario for each row, and each has a mutant.
 

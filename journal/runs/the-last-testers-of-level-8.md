@@ -26,7 +26,8 @@ Each had 100 bytes and three aliases, one of them a pool's address. A load and a
 | a grow | 179 |
 | a shrink | 204 |
 
-## Fixes that no tester has tried
+## Fixes that they did not try
+[Later testers](the-testers-of-the-last-mends.md) took all but the proxy's check of the kernel.
 - Two zones: a later file's far voters, the refusal to give up a zone that missed its files, and a coordinator with an old file. The last ran only in the simulator. None has a model.
 - Kubernetes: the operator's pods after an edit, a replaced stand-in's zone, and the deletion of stand-ins that have been relieved.
 - The copying of bars after a `recover`, and `up` in an old folder.

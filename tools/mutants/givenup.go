@@ -49,13 +49,7 @@ var givenUpMutants = []mutant{
 		{firstZoneFile, "return r.NamesFirstZone", "return false"},
 	}},
 	{"a coordinator with an old file needs one disk of the first zone", "TestACoordinatorWithAnOldFileNeedsTwoWitnessVotersInTheFirstZone", []edit{
-		{firstZoneFile, " || mayOverlook", " || mayOverlook && false"},
-	}},
-	{"a file that marks the first zone's hosts lost is taken at its word", "TestAFileThatMarksTheFirstZonesHostsLostExcusesNoSeatThere", []edit{
-		{firstZoneFile, "!places.HasAllInSecondZone(best)", "places.InSecondZone == nil"},
-	}},
-	{"a group that has left the first zone needs two of a witness's voters there", "TestAGroupThatIsAllInTheSecondZoneRestartsBesideOneWitnessVoterInTheFirst", []edit{
-		{firstZoneFile, " && !places.HasAllInSecondZone(best)", ""},
+		{firstZoneFile, " || inFirstZone == nil && s.witnessNamesFirstZone()", ""},
 	}},
 	{"a dead voter's old file holds a witness back", "TestAWitnessForgetsTheFirstZoneOnceAQuorumHas", []edit{
 		{"protocol/voter/firstzone.go", " && !l.Roster.Shape().Commits(without)", ""},

@@ -21,7 +21,6 @@ func (c *Config) RollCallPlaces(group int) roster.Places {
 	if !x.Exists() || witness.Is(group) && len(inSecond) <= Spare { // such a witness keeps its quorum, and so is never given up
 		return places
 	}
-	places.InSecondZone = func(p roster.Process) bool { return c.HostAt(p.Addr).Zone == x.Second }
 	// A take-over needs each of a witness's voters outside the second zone. Of a group that is still crossed, it needs only those in the first.
 	onlyFirst := c.crossedAt(group) == x.First
 	isThere := func(addr string) bool {

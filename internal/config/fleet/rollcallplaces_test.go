@@ -83,22 +83,3 @@ func TestAGroupsVoterInAThirdZoneDoesNotSpeakForTheFirst(t *testing.T) {
 		t.Error("it counts, though the first zone can go on without it")
 	}
 }
-
-func TestAGroupWhoseHostsInTheFirstZoneAreAllLostStillKnowsTheSecond(t *testing.T) {
-	c := crossedBesideSix()
-	x, lost := c.Crossing(), Sites{}
-	for _, h := range c.Hosts() {
-		if h.Zone == x.First {
-			lost[h.Name] = Lost
-		}
-	}
-	places := c.WithSites(lost).RollCallPlaces(0)
-	if places.InFirstZone != nil || places.InSecondZone == nil {
-		t.Fatalf("its places are %+v", places)
-	}
-	for _, addr := range append(slices.Clone(c.row(0)), "added-since:7000", "") {
-		if places.InSecondZone(roster.Process{Addr: addr}) != slices.Contains(c.Zones[x.Second], HostOf(addr)) {
-			t.Errorf("[stale-read] it mistakes the zone of %q", addr)
-		}
-	}
-}

@@ -79,60 +79,33 @@ func TestAWitnessCoordinatorWithAnOldFileVouchesForNoEmptyDisk(t *testing.T) {
 	})
 }
 
-// besideOneRestoredDiskOfEach has the data disk coordinate, with the file that it is given.
-func besideOneRestoredDiskOfEach(t *testing.T, giveFile func(*Process)) {
+func TestACoordinatorWithAnOldFileNeedsTwoWitnessVotersInTheFirstZone(t *testing.T) {
 	besideAZoneThatWasGivenUp(t, func(z *twoZones) *Process {
 		var restored []*Process
 		for _, i := range onHosts(1, 1) {
 			restored = append(restored, z.east[i].RestartOn(z.old[i]))
 		}
 		onlyCoordinator(z.World, restored[0].Slot)
-		giveFile(restored[0])
+		giveOldPlaces(restored[0])
 		return restored[0]
 	})
 }
 
-func TestACoordinatorWithAnOldFileNeedsTwoWitnessVotersInTheFirstZone(t *testing.T) {
-	besideOneRestoredDiskOfEach(t, giveOldPlaces)
-}
-
-// markDataHostsLost gives a process the file in which each of its group's hosts in the first zone is marked lost.
-func markDataHostsLost(p *Process, inSecondZone func(roster.Process) bool) {
-	p.world.Await("it has started", p.up)
-	p.voter.SetPlaces(roster.Places{InSecondZone: inSecondZone})
-}
-
-// That file is from between a `site lose` and its `site return`.
-func TestAFileThatMarksTheFirstZonesHostsLostExcusesNoSeatThere(t *testing.T) {
-	besideOneRestoredDiskOfEach(t, func(p *Process) { markDataHostsLost(p, isWestern) })
-}
-
-// restartBesideOneWitnessVoter leaves each witness one voter in the first zone, and restarts some of the group's voters with that file.
-// No zone has been given up. It reports whether the group serves again.
-func restartBesideOneWitnessVoter(w *World, slots []int, inSecondZone func(roster.Process) bool) bool {
-	z := newTwoZones(w)
-	five, era := bySlot(w), z.Roster().Era
-	kill(z.east[easternSlots], z.east[easternSlots+2])
-	z.Run(5 * second)
-	kill(five...)
-	z.MarkWest(true) // so that it needs no far voter
-	for _, slot := range slots {
-		restart(&five[slot])
-		markDataHostsLost(five[slot], inSecondZone)
-	}
-	z.Run(20 * second)
-	return z.Leader() != nil && z.Roster().Era > era
-}
-
-func TestAGroupThatIsAllInTheSecondZoneRestartsBesideOneWitnessVoterInTheFirst(t *testing.T) {
-	t.Parallel()
-	play(t, scriptSeeds(), func(w *World) {
-		w.Require("it restarts", restartBesideOneWitnessVoter(w, []int{0, 1, 2, 3, 4}, func(roster.Process) bool { return true }))
-	})
-}
-
-func TestOpenBugASeatOnALostHostHoldsUpARestartInTheSecondZone(t *testing.T) {
-	showsOpenBug(t, "four voters restart on their own disks, and wait", func(w *World) bool {
-		return !restartBesideOneWitnessVoter(w, []int{1, 2, 3, 4}, func(p roster.Process) bool { return p.Slot != 0 })
+// The group's file marks all of its hosts in the first zone lost, and so names no first zone. Each witness has one voter left there.
+func TestOpenBugAGroupThatHasLeftTheFirstZoneNeedsBothWitnessVotersThere(t *testing.T) {
+	showsOpenBug(t, "five voters restart on their own disks, and wait", func(w *World) bool {
+		z := newTwoZones(w)
+		five, era := bySlot(w), z.Roster().Era
+		kill(z.east[easternSlots], z.east[easternSlots+2])
+		z.Run(5 * second)
+		kill(five...)
+		z.MarkWest(true) // so that it needs no far voter
+		for slot := range five {
+			restart(&five[slot])
+			giveOldPlaces(five[slot])
+		}
+		z.Run(20 * second)
+		waitsBecause(w, five[0], "first zone")
+		return z.Leader() == nil || z.Roster().Era == era
 	})
 }

@@ -25,19 +25,17 @@ func HearsFirstZone(reading *witness.Reply, needs int) bool {
 }
 
 // doubtFirstZone waits until each witness has enough voters in the first zone, beside the group's own current disks there.
-func (v *Verdict) doubtFirstZone(s *Survey, best *roster.Roster, places roster.Places) {
+func (v *Verdict) doubtFirstZone(s *Survey, best *roster.Roster, inFirstZone func(roster.Process) bool) {
 	there, current := 0, 0
 	for slot, seat := range best.Seats.All() {
-		if places.InFirstZone != nil && places.InFirstZone(seat.Successor().Process) {
+		if inFirstZone != nil && inFirstZone(seat.Successor().Process) {
 			there++
 			if slices.Contains(v.current(), slot) {
 				current++
 			}
 		}
 	}
-	// A file that names no first zone may be old, and so overlook seats there. None is overlooked if it puts them all in the second.
-	mayOverlook := places.InFirstZone == nil && s.witnessNamesFirstZone() && !places.HasAllInSecondZone(best)
-	if current < there || mayOverlook {
+	if current < there || inFirstZone == nil && s.witnessNamesFirstZone() { // a file that names none may be old
 		v.FirstZoneNeeds = min(firstZoneQuorum-current, roster.SpareSlots)
 	}
 	for _, w := range slices.Sorted(maps.Keys(s.Readings)) {

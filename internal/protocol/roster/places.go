@@ -1,13 +1,9 @@
 package roster
 
-import "slices"
-
-// Places is what fleet.toml says of where a group's processes run. It decides only whether a roll call is held back. Each function may be nil.
+// Places is what fleet.toml says of where a group's processes run. It can only hold a roll call back. Each function may be nil.
 type Places struct {
 	// InFirstZone is set in a fleet of two zones, and tells the processes that an operator could keep while giving up the witnesses' majority.
 	InFirstZone func(Process) bool
-	// InSecondZone is set in a fleet of two zones, whatever is marked lost.
-	InSecondZone func(Process) bool
 	// InService reports whether a process's address is one of its slot's homes or its heir's, on a host that is not marked lost.
 	InService func(Process) bool
 	// Unlisted is set with InFirstZone, and tells the processes that a take-over would not look for, such as one that was started by hand.
@@ -17,11 +13,6 @@ type Places struct {
 // SpeaksForFirstZone reports whether a witness's voter would know if the second zone had been given up.
 func (p Places) SpeaksForFirstZone(o Occupant) bool {
 	return p.InFirstZone != nil && p.InFirstZone(o.Process) && !o.Unvouched && (p.Unlisted == nil || !p.Unlisted(o.Process))
-}
-
-// HasAllInSecondZone reports whether a roster is known to have no seat elsewhere. No mark of lost changes that, so an old file can tell.
-func (p Places) HasAllInSecondZone(r *Roster) bool {
-	return p.InSecondZone != nil && !slices.ContainsFunc(r.Seats.All(), func(s Seat) bool { return !p.InSecondZone(s.Successor().Process) })
 }
 
 // IsUnvouched reports whether a process that takes a witness's seat with no operator's order would be in the first zone, and not
