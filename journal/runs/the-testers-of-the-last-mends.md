@@ -1,6 +1,6 @@
 # The testers of the last mends
 
-These followed [the last testers of level 8](the-last-testers-of-level-8.md). All were models, with 20 to 45 minutes each on real processes, on a crowded machine. Three began at `8efbca6e`, and the others read the fixes that followed.
+These followed [the last testers of level 8](the-last-testers-of-level-8.md). All were models, with 10 to 40 minutes each on real processes, on a crowded machine. Three began at `8efbca6e`, and the others read the fixes that followed.
 
 | part | finds | what held |
 |---|---|---|
@@ -9,6 +9,7 @@ These followed [the last testers of level 8](the-last-testers-of-level-8.md). Al
 | Kubernetes and the connectors | two returns that never ended, a rollout that failed, and deletions that an idle gateway refused | 78,493 Nudsf writes, and 19 lossy recoveries and restores |
 | the fixes of `PTTL` and of handshakes | two wrong outcomes of `GT` and `LT`, one of them new | about 100,000 replies under 200 faults, and 1.8 million bad connections |
 | the fixes of the proxy and the client | an incomplete fix, **a new way to drop a write,** a new mixing of two lists, and a resent `DEL` that undoes a write with an ID | 230,000 calls under 111 faults |
+| the second fix of that resend | three new faults, for which [both fixes were undone](../bugs/a-half-refused-resend-emptied-a-list.md), and two old ones, of which one **counted a transaction twice** | 391,000 calls under 133 faults |
 | the fixes of dates, bars and `recover` | a command that overtakes a date, and overlapping recoveries that all fail | 102,000 reads around outages and restores |
 | the fixes of two zones and Kubernetes | **old data,** from a fix that [was then undone](../bugs/a-group-that-had-left-the-first-zone-never-restarted.md), and a rollout that leaves out a stand-in | 170 restarts near handoffs, with 32,530 writes |
 
@@ -26,7 +27,8 @@ It showed in two runs of two, with no control. The record names only the new sta
 - In 133,776 calls through the proxy, six of a busy ioredis counted twice as a pause ended. That fits the known issue, and was not proved to be it.
 - A full group in 256 MiB was killed for memory on volumes in tmpfs, and lived on ext4.
 
-## Second readings of tests that had been expected to fail
+## Second readings
 - The test of a fully answered connection is stricter, but would miss a count that is lowered after the reply is queued.
 - The test of the level that a voter tells is stricter. By reading, it would miss a refusal at level 7.
 - The copy of the script for a rollout after a timed-out return always boots the node with the lower witness slot, and is as strict.
+- The change that gives `radclient` a source address is as strict.

@@ -20,7 +20,7 @@ type command struct {
 	// local answers a command that names no key. The others are forwarded.
 	local       func(c *conn, args [][]byte) []byte
 	rules       rules
-	countsTwice bool // fingerprints.go
+	countsTwice bool // resends.go
 
 	received prometheus.Counter
 	seconds  prometheus.Observer

@@ -1,19 +1,22 @@
 package proxy
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A library that gets no reply in time hangs up, and sends the write again on another connection. So it does if the proxy closes
 // the connection. Nothing tells that from a second, honest write, so it can be neither dropped nor given the first one's reply.
 // But it can be refused, which is true of both. So for each write that a program has given up on, and that would count twice,
 // the next that is just like it gets an error. If the proxy cannot remember them all, every such write does.
-// The writes that would undo a refused one are remembered too: see fingerprints.go and lookahead.go.
 // See journal/bugs/a-librarys-resend-counted-twice.md.
 
 const (
@@ -28,6 +31,71 @@ const (
 
 var mayBeResent = failure("ERR RESENT this write was refused, because it may repeat an earlier one that lost its connection before its reply, " +
 	"and may be applied: read the key before you repeat it")
+
+// idempotent are the writes that say what a key is to become, so that a repeat leaves it as the first did.
+// Any other write that is forwarded counts twice.
+var idempotent = strings.Fields("SET SETNX SETEX PSETEX MSET DEL UNLINK EXPIRE PEXPIRE PERSIST GETEX HSET HMSET HSETNX HDEL LSET " +
+	"SESSION.CREATE SESSION.UPDATE SESSION.PUT SESSION.HANDOVER SESSION.TOUCH SESSION.SCHEDULE SESSION.DELETE SESSION.REMOVE " +
+	"LOOKUP.RESERVE POOL.CREATE")
+
+// A fingerprint stands for such a write, or a transaction that has one. It is 0 for any other.
+type fingerprint uint64
+
+func (cmd *command) fingerprint(words [][]byte) fingerprint {
+	if !cmd.countsTwice || cmd.hasID(words) {
+		return 0
+	}
+	return cmd.printOf(words[1:])
+}
+
+func (cmd *command) printOf(args [][]byte) fingerprint {
+	hash := xxh3.HashString(cmd.Name)
+	for _, word := range args {
+		hash = xxh3.HashSeed(word, hash)
+	}
+	return fingerprint(hash | 1)
+}
+
+// A digest stands for all the commands of a transaction so far, since any of them can tell it from another.
+type digest struct {
+	hash        uint64
+	countsTwice bool
+}
+
+func (d *digest) add(cmd *command, words [][]byte) {
+	d.hash = xxh3.HashSeed(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), uint64(cmd.printOf(words[1:]))), d.hash)
+	d.countsTwice = d.countsTwice || cmd.countsTwice && !cmd.hasID(words)
+}
+
+func (d digest) fingerprint() fingerprint {
+	if !d.countsTwice {
+		return 0
+	}
+	return fingerprint(d.hash | 1)
+}
+
+// A printer finds the fingerprints of commands that have not started, supposing one database.
+type printer struct {
+	inTransaction bool
+	transaction   digest
+}
+
+// take returns the fingerprint of what a command would start.
+func (p *printer) take(cmd *command, words [][]byte) (print fingerprint) {
+	switch {
+	case cmd.Name == "MULTI":
+		p.inTransaction = true
+	case cmd.Name == "EXEC":
+		print, *p = p.transaction.fingerprint(), printer{}
+	case cmd.Name == "DISCARD":
+		*p = printer{}
+	case p.inTransaction && cmd.rules&neverQueued == 0:
+		p.transaction.add(cmd, words)
+	default:
+		print = cmd.fingerprint(words)
+	}
+	return print
+}
 
 // givenUp are the writes whose resends have yet to come.
 type givenUp struct {
@@ -83,8 +151,7 @@ func (c *conn) hasWaited() bool {
 
 // stayForReplies holds a QUIT while there is a write that could be resent. Only what follows shows whether its program gives up.
 func (c *conn) stayForReplies() {
-	countsTwice := func(w pipelined) bool { return w.print.countsTwice() }
-	if slices.ContainsFunc(slices.Concat(c.jobs.pipelinePrints()), countsTwice) && !c.jobs.isEmpty() {
+	if unanswered, answered := c.jobs.pipelinePrints(); len(unanswered)+len(answered) > 0 && !c.jobs.isEmpty() {
 		c.holdUpReader(func() { c.jobs.awaitAll(c.whole) })
 	}
 }
@@ -93,27 +160,22 @@ func (c *conn) stayForReplies() {
 // A library resends a whole pipeline, so while any of that is unanswered, all its writes count.
 func (c *conn) noteGivenUp(unstarted []fingerprint) {
 	d := &c.departure
-	writes, answered := c.jobs.pipelinePrints()
+	prints, answered := c.jobs.pipelinePrints()
 	if c.parting().owed || c.heldUp.Load() || c.pipeline.owed.Load() > 0 || d.survey.unstarted.bits != nil || d.survey.unstarted.unseen {
-		writes = append(writes, answered...)
+		prints = append(prints, answered...)
 	} else {
-		writes = nil // they have their replies, and their jobs are about to end
+		prints = nil // they have their replies, and their jobs are about to end
 	}
-	prints, unseen := printsAsSent(writes), false
 	switch {
 	case c.broken(): // the others will never start
 	case c.stopped.Load():
 		return
 	case d.survey.unstarted.unseen: // nor can it tell how long the program has waited
-		unseen = true
+		prints = append(prints, anyWrite)
 	case !c.hasWaited():
 		return
 	default:
 		prints = append(prints, unstarted...)
-	}
-	prints = toRefuse(prints)
-	if unseen {
-		prints = append(prints, anyWrite)
 	}
 	if len(prints) > 0 {
 		if !c.hasDeparted() {
@@ -189,7 +251,7 @@ func (g *givenUp) has(print fingerprint, began onset) bool {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.find(print, began) >= 0 || print.countsTwice() && g.find(anyWrite, began) >= 0
+	return g.find(print, began) >= 0 || g.find(anyWrite, began) >= 0
 }
 
 // take is has, and forgets the write that it has found.
@@ -200,7 +262,7 @@ func (g *givenUp) take(print fingerprint, began onset) bool {
 	if at >= 0 {
 		g.remove(print, at, g.by[print].ticketsUpTo(began.upTo)-1)
 	}
-	return at >= 0 || print.countsTwice() && g.find(anyWrite, began) >= 0
+	return at >= 0 || g.find(anyWrite, began) >= 0
 }
 
 // refuseIfResent answers a write that may be a resend, and reports whether it has. A program that
@@ -219,12 +281,20 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 		return false
 	}
 	if !c.hasStayed {
-		c.stay()
+		c.holdUpReader(func() {
+			select {
+			case <-c.departure.begun.Done():
+			case <-time.After(shortestPatience):
+			}
+		})
+		c.hasStayed = true
 	}
-	waitsForReply := c.waitsForReply()
-	harmless := waitsForReply && !print.countsTwice() && !c.mayUndoARefusal(print)
-	taken := waitsForReply && s.givenUp.take(print, c.onset()) // even if it is harmless, or each of its twins would have to stay
-	refused = taken && !harmless
+	gone := c.hasDeparted()
+	if made := c.departure.survey.made; gone && !isClosed(made) {
+		c.holdUpReader(func() { <-made }) // by when the end of its input has been read
+	}
+	waitsForReply := !gone || c.hasWaited()
+	refused = waitsForReply && s.givenUp.take(print, c.onset())
 	if refused {
 		c.jobs.noteRefused(c.inPipeline(print))
 		s.metrics.resent.Inc()
@@ -232,23 +302,4 @@ func (c *conn) refuseIfResent(print fingerprint) (refused bool) {
 		c.reply(mayBeResent)
 	}
 	return refused
-}
-
-// stay gives the program time to send the rest of its pipeline, or to hang up.
-func (c *conn) stay() {
-	c.holdUpReader(func() {
-		select {
-		case <-c.departure.begun.Done():
-		case <-time.After(shortestPatience):
-		}
-	})
-	c.hasStayed, c.stayedAfter = true, c.in.arrived
-}
-
-func (c *conn) waitsForReply() bool {
-	gone := c.hasDeparted()
-	if made := c.departure.survey.made; gone && !isClosed(made) {
-		c.holdUpReader(func() { <-made }) // by when the end of its input has been read
-	}
-	return !gone || c.hasWaited()
 }

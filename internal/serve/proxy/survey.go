@@ -87,7 +87,7 @@ func (c *conn) surveyInput() (prints []fingerprint) {
 		for number, prefix := range databases {
 			_, prefixed := cmd.appendOwn(nil, nil, prefix, words)
 			if number == selected {
-				if print := printer.take(cmd, prefixed); print.fitsAfter(len(prints)) {
+				if print := printer.take(cmd, prefixed); print != 0 && len(prints) < mostGivenUp {
 					prints = append(prints, print)
 				}
 			}

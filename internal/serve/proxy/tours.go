@@ -17,14 +17,14 @@ import (
 
 // A tour is the progress of a write that goes everywhere.
 type tour struct {
-	print uint64
+	print fingerprint
 	mu    sync.Mutex
 	ended hashSlotSet
 }
 
 // beginTour is called before such a write waits for anything.
 func (c *conn) beginTour(cmd *command, args [][]byte) (end func()) {
-	c.departure.tour.Store(&tour{print: cmd.hashOf(append([][]byte{[]byte(c.prefix())}, args...))})
+	c.departure.tour.Store(&tour{print: cmd.printOf(append([][]byte{[]byte(c.prefix())}, args...))})
 	return func() { c.departure.tour.Store(nil) }
 }
 
