@@ -30,4 +30,4 @@ All ran on a real disk, on one machine of 32 cores at load averages of 100 to 50
 
 ## Seed 740008152, tried again at level 8
 It now passes, but any change sends a seed down another path. So a script restarted three voters, of which one shared a slow disk with three more processes. It had seven kinds of slowness, two seeds each, and no load.
-Each run elected a leader, after 80 s to eight minutes. That shows neither the bug nor a fix, so it stays [a known issue](../../docs/known-issues.md#seen-and-not-reproduced) with no test.
+Each run elected a leader, after 80 s to eight minutes. That shows neither the bug nor a fix, so it stayed a known issue with no test. [A later seed](../bugs/a-second-process-on-a-slow-disk-ends-every-leader.md) had the same symptoms, and showed a cause.

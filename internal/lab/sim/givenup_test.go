@@ -361,3 +361,34 @@ func TestARestoredWitnessHostRevivesAZoneThatWasGivenUp(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+// The old witness seats the clone, so it seems to hear the first zone, and the group makes a record there.
+// Seed 960003801 of TestRandomBesideAZoneThatWasGivenUp met this.
+func TestOpenBugACloneInAZoneThatWasGivenUpLatchesAWitness(t *testing.T) {
+	showsOpenBug(t, "a witness latches as forked", func(w *World) bool {
+		z := newTwoZones(w)
+		z.cutApart()
+		kept := z.giveUpWest()
+		x := z.Witnesses[0]
+		clone := z.cloneInWest([]int{easternSlots})[0]
+		z.Within(10*second, clone.Seated)
+		keepers := of(x.World, z.east)
+		kill(keepers...)
+		x.Heal()
+		z.Await("the group drops that record", func() bool { return len(z.Roster().Records) == 1 })
+		z.Run(10 * second)
+		keptLater := save(w, "later")
+		for i := range keepers {
+			restart(&keepers[i])
+		}
+		forked := z.Within(time.Minute, keepers[0].Is(voter.RecoveryRequired))
+		if forked {
+			latched(x.World, keepers[0], "forked")
+			kill(of(x.World, z.west)...)
+			recoverGroup(x.World, keepers[0])
+		}
+		kept()
+		keptLater()
+		return forked
+	})
+}
