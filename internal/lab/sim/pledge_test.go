@@ -4,12 +4,14 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
 )
 
 // loseRecordsAcrossAMove leaves group 0 on disks from before it gave "ue" to group 1, and both with no record that shows that.
@@ -166,6 +168,52 @@ func TestAKilledRecoversPledgeCostsBetterDisksNoSession(t *testing.T) {
 				}
 				requireOneOwner(f, 1)
 				kept()
+			})
+		})
+	}
+}
+
+// Seed 960007620 of TestRandomMoves met the first case. The source's disks and the surviving records are from before a move in both.
+func TestARecoverUndoesAMoveOnlyIfNoRecordOrLogShowsIt(t *testing.T) {
+	t.Parallel()
+	for owner, name := range []string{"the target's disks are old too", "the target has its own disks"} {
+		t.Run(name, func(t *testing.T) {
+			ownersScenario(t, 2, func(f *Fleet, kept func()) {
+				source, target := f.Groups[0], f.Groups[1]
+				f.Witnesses[1].Down = true
+				f.Await("both drop a record", func() bool { return len(source.Roster().Records)+len(target.Roster().Records) == 2 })
+				f.Run(second)
+				sourceDisks, targetDisks := source.BackUp(), target.BackUp()
+				moveTo(f, 1)
+				save(target, "{ue}later")
+				f.Run(second)
+				if owner == 1 {
+					targetDisks = target.BackUp()
+				}
+				f.Destroy(source, sourceDisks)
+				f.Destroy(target, targetDisks)
+				f.Witnesses[1].mend()
+				f.Witnesses[0].LoseRecords()
+				f.settleWitnesses()
+				staysLatched(source)
+				staysLatched(target)
+
+				plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+				f.Require("both can be recovered", len(plan.Feasible()) == 2)
+				f.Require("the owner's plan says that writes may be lost", plan.Groups[owner].Lossy)
+				f.awaitCall("the command has pledged", func(done func()) {
+					f.pledge(plan.Pledger(), f.now+askPatience, func(err error) { f.Require("it may go on", err == nil); done() })
+				})
+				for _, part := range slices.Concat(plan.Stages...) {
+					awaitPart(f, plan, part)
+				}
+				if owner == 0 {
+					clear(f.served) // nothing remembers the later epoch
+				}
+				requireOneOwner(f, owner)
+				kept()
+				isLost := answerOf(f, owner, get("{ue}later")).Status == session.NotFound
+				f.Require("the later write is lost only with the disks that had it", isLost == (owner == 0))
 			})
 		})
 	}
