@@ -8,6 +8,8 @@
 
 **Fix.** The survey takes only whole commands. Only the question whether some input has a write still counts a beginning.
 
+A second tester (a model) found that it then skipped a command that is too big, and took the rest of that transaction for a whole one, whose honest twin was refused. A transaction with such a command, or one with too few words, now has no fingerprint, since it will be aborted.
+
 **Cost.** None is known.
 
-**Test.** `proxy.TestALongWriteThatWasGivenUpCountsOnlyAsAWhole`.
+**Test.** `proxy.TestALongWriteThatWasGivenUpCountsOnlyAsAWhole` and `proxy.TestADoomedTransactionThatWasGivenUpRefusesNoOther`.

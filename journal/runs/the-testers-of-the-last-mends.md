@@ -10,11 +10,16 @@ These followed [the last testers of level 8](the-last-testers-of-level-8.md). Al
 | the fixes of `PTTL` and of handshakes | two wrong outcomes of `GT` and `LT`, one of them new | about 100,000 replies under 200 faults, and 1.8 million bad connections |
 | the fixes of the proxy and the client | an incomplete fix, **a new way to drop a write,** a new mixing of two lists, and a resent `DEL` that undoes a write with an ID | 230,000 calls under 111 faults |
 | the second fix of that resend | three new faults, for which [both fixes were undone](../bugs/a-half-refused-resend-emptied-a-list.md), and two old ones, of which one **counted a transaction twice** | 391,000 calls under 133 faults |
+| the proxy without those fixes | an honest transaction that was refused, and the two old faults below | 159,000 calls under 84 faults, and 1,092 resends |
 | the fixes of dates, bars and `recover` | a command that overtakes a date, and overlapping recoveries that all fail | 102,000 reads around outages and restores |
 | the fixes of two zones and Kubernetes | **old data,** from a fix that [was then undone](../bugs/a-group-that-had-left-the-first-zone-never-restarted.md), and a rollout that leaves out a stand-in | 170 restarts near handoffs, with 32,530 writes |
 
 Two of the first tester's storms raised alarms. `pause-40s` expects a paused voter's copy to be seated in half a minute, and it [waits for a whole one](../../docs/limits.md#a-copy-of-a-silent-voter). On shared hosts `hosts-back` latched, as it must, and its checker does not allow for the `recover` that followed.
 A storm beside release 7's voters raised alarms that seem to be that release's own. Only the printed examples of those last two were read.
+
+## Two old faults of the proxy
+- With `--timeout 3s`, a `GET` for a paused group, an `INCR` for a healthy one and a hang-up lost the `INCR`, in three runs. By reading, the abandoned read counts as timed out, so `takeTurn` cancels the write. No fix was built.
+- When the proxy itself was briefly paused, 1,058 of 6,300 resends counted twice. It seems to handle the fleet's answer before a hang-up that the kernel already has. [A patch](../patches/looking-for-hang-ups-before-a-late-reply.diff) cut that to 180 of 4,500. It is left out, since the rest is unexplained and nobody else has tried it.
 
 ## A rollout after an interrupted recall
 It showed in two runs of two, with no control. The record names only the new stand-in, in the lost zone, so the slot counts as vacant, and the former stand-in is never replaced. No fix was built.

@@ -19,6 +19,8 @@ So no plan could tell this fleet from one in which the move was never made. The 
 There are never two owners at once: group 0's earlier voters are dead, and its new ones are latched.
 This is the loss of which [the runbook](../../docs/operate/runbook.md#lost-records) warns: once a record is lost, nothing can show that a group's disks are the latest.
 
+A second reader (a model) checked this argument, though not the trace: with no record or log that shows the move, no plan could honour it.
+
 **A wrong guess.** The simulator's operator reads no other group's log, and so had to name group 0 as dead, though it ran. That looked like the cause.
 But with group 0's log read, as the real command reads it, the plan names nobody as dead, gives out the same hash slots, and the alarm is the same.
 

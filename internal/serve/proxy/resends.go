@@ -77,6 +77,7 @@ func (d digest) fingerprint() fingerprint {
 // A printer finds the fingerprints of commands that have not started, supposing one database.
 type printer struct {
 	inTransaction bool
+	doomed        bool // by a command that will be refused, so that its EXEC starts nothing
 	transaction   digest
 }
 
@@ -85,9 +86,9 @@ func (p *printer) take(cmd *command, words [][]byte) (print fingerprint) {
 	switch {
 	case cmd.Name == "MULTI":
 		p.inTransaction = true
-	case cmd.Name == "EXEC":
+	case cmd.Name == "EXEC" && !p.doomed:
 		print, *p = p.transaction.fingerprint(), printer{}
-	case cmd.Name == "DISCARD":
+	case cmd.Name == "EXEC", cmd.Name == "DISCARD":
 		*p = printer{}
 	case p.inTransaction && cmd.rules&neverQueued == 0:
 		p.transaction.add(cmd, words)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/serve/frontend/resp"
 )
 
 // outage holds every call up. Its result ends that, and returns the calls that were made.
@@ -87,6 +88,21 @@ func TestALongWriteThatWasGivenUpCountsOnlyAsAWhole(t *testing.T) {
 				calls := slices.DeleteFunc(end(), func(call string) bool { return !strings.HasPrefix(call, c.prefix) })
 				if len(calls) != c.applied {
 					s.Errorf("%d were applied, want %d", len(calls), c.applied)
+				}
+			})
+		})
+	}
+}
+
+func TestADoomedTransactionThatWasGivenUpRefusesNoOther(t *testing.T) {
+	for name, mistake := range map[string]string{"too big": "RPUSH n " + strings.Repeat("v", resp.MaxFrame), "too few words": "RPUSH n"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, Config{}, func(s *stage) {
+				end := s.outage()
+				s.giveUpOn(slices.Concat(fillWindow, []string{"MULTI", "INCR n", mistake, "EXEC"})...)
+				s.connect().send("MULTI", "INCR n", "EXEC")
+				if got := countOf(end(), "together INCR n"); got != 1 {
+					s.Errorf("%d transactions were applied", got)
 				}
 			})
 		})

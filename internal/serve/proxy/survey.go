@@ -35,7 +35,7 @@ func (c *conn) nextCommand(limit int) ([][]byte, error) {
 	s.from, s.framer, s.transaction = c.input.taken, c.input.framer, s.transaction[:0]
 	s.printer, s.database = printer{}, c.database
 	if t := c.transaction; t != nil {
-		s.printer = printer{true, t.digest}
+		s.printer = printer{inTransaction: true, transaction: t.digest}
 	}
 	if t := c.transaction; t != nil && t.keys > 0 {
 		s.transaction = append(s.transaction, t.hashSlot)
@@ -71,9 +71,13 @@ func (c *conn) surveyInput() (prints []fingerprint) {
 	s.unstarted.add(s.transaction)
 	databases, selected, printer := c.server.cfg.Databases, s.database, s.printer
 	for cmd, words := range c.server.commandsIn(s.framer, append([]piece{{bytes: c.input.buf[s.from:]}}, ahead...)) {
+		if words == nil || !cmd.Takes(len(words)) {
+			printer.doomed = printer.inTransaction
+			continue
+		}
 		selected = databases.after(selected, cmd, words, printer.inTransaction)
 		writes := cmd.alwaysWrites()
-		if !cmd.Takes(len(words)) || !writes && cmd.rules&neverQueued == 0 && !printer.inTransaction {
+		if !writes && cmd.rules&neverQueued == 0 && !printer.inTransaction {
 			continue
 		}
 		s.unstarted.subscribes = s.unstarted.subscribes || cmd.rules&changesConsumer != 0
